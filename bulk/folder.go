@@ -41,13 +41,13 @@ func (r *reader) readFolder() ([]*Item, error) {
 }
 
 // filesOfFolder returns a place for each file. As in a shell, one that is hidden is skipped, and so is one that does not match a pattern.
-func (r *reader) filesOfFolder(pattern string, read func(item *Item, path string) error) (iter.Seq[place], error) {
+func (r *reader) filesOfFolder(pattern string, read func(item *Item, path string) error) (iter.Seq[origin], error) {
 	entries, err := os.ReadDir(r.Path)
-	return func(yield func(place) bool) {
+	return func(yield func(origin) bool) {
 		for _, entry := range entries {
 			name := entry.Name()
 			path := filepath.Join(r.Path, name)
-			p := place{name, func(item *Item) error { return read(item, path) }, func() []string { return r.numbersOfFile(path, pattern != "") }}
+			p := origin{name, func(item *Item) error { return read(item, path) }, func() []string { return r.numbersOfFile(path, pattern != "") }}
 			if strings.HasPrefix(name, ".") || pattern != "" && !matches(pattern, name) {
 				p.read = skip
 			}

@@ -46,7 +46,7 @@ func (r *reader) readLines(from io.Reader, isUTF16 bool) ([]*Item, error) {
 		return nil, fmt.Errorf("%s: line %d is %.40q, but %s", r.Path, l.number, first, wantsLines)
 	}
 	r.giveUpAfter = MaxUnreadable
-	return r.readAll(func(yield func(place) bool) {
+	return r.readAll(func(yield func(origin) bool) {
 		for ; more; more = l.next() {
 			release, text := r.texts.take(int64(len(l.Bytes()))), bytes.Clone(l.Bytes())
 			read := func(item *Item) error {
@@ -56,7 +56,7 @@ func (r *reader) readLines(from io.Reader, isUTF16 bool) ([]*Item, error) {
 				}
 				return r.readLine(item, text)
 			}
-			if !yield(place{fmt.Sprint("line ", l.number), read, func() []string { return r.numbersOfLine(text) }}) {
+			if !yield(origin{fmt.Sprint("line ", l.number), read, func() []string { return r.numbersOfLine(text) }}) {
 				return
 			}
 		}
@@ -64,7 +64,7 @@ func (r *reader) readLines(from io.Reader, isUTF16 bool) ([]*Item, error) {
 			if errors.Is(err, bufio.ErrTooLong) {
 				err = fmt.Errorf("the line is longer than the limit of %d MiB", document.MaxSize>>20)
 			}
-			yield(place{name: fmt.Sprint("line ", l.number), read: func(*Item) error { return fmt.Errorf("nothing from here on could be read: %w", err) }})
+			yield(origin{name: fmt.Sprint("line ", l.number), read: func(*Item) error { return fmt.Errorf("nothing from here on could be read: %w", err) }})
 		}
 	})
 }

@@ -38,12 +38,12 @@ func (r *reader) readManifest(from io.Reader) ([]*Item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.readAll(func(yield func(place) bool) {
+	return r.readAll(func(yield func(origin) bool) {
 		for _, line := range lines {
 			path := relativeTo(folder, line.row[fileColumn])
 			read := func(item *Item) error { return r.readListed(item, line, path) }
 			numbers := func() []string { return append(r.numbersOfFile(path, false), line.row[numberColumn]) }
-			if !yield(place{fmt.Sprint("line ", line.number), read, numbers}) {
+			if !yield(origin{fmt.Sprint("line ", line.number), read, numbers}) {
 				return
 			}
 		}

@@ -22,18 +22,18 @@ type reader struct {
 
 func newReader(s Source) *reader { return &reader{Source: s, texts: newBudget(), files: newBudget()} }
 
-// place is where a document is, and how to read it.
-type place struct {
+// origin is where a document is, and how to read it.
+type origin struct {
 	name    string
 	read    func(*Item) error
 	numbers func() []string // what can be told of its number if it is at fault; nil if nothing
 }
 
 // readAll reads every place, and then refuses what only the passing of time, or another document, shows to be at fault.
-func (r *reader) readAll(places iter.Seq[place]) ([]*Item, error) {
+func (r *reader) readAll(origins iter.Seq[origin]) ([]*Item, error) {
 	var items []*Item
 	failures := 0
-	for item := range ordered.Map(places, 4*runtime.GOMAXPROCS(0), readItem) {
+	for item := range ordered.Map(origins, 4*runtime.GOMAXPROCS(0), readItem) {
 		items = append(items, item)
 		if err := r.Progress.tell(len(items)); err != nil {
 			return nil, err
@@ -58,7 +58,7 @@ func (p Progress) tell(read int) error {
 	return p(read)
 }
 
-func readItem(p place) *Item {
+func readItem(p origin) *Item {
 	item := &Item{Place: p.name, settled: make(chan struct{})}
 	item.Err = p.read(item)
 	if item.Skipped || errors.Is(item.Err, document.ErrOtherMessage) { // A booking cites a number, and has no claim to it.

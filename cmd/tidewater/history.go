@@ -42,7 +42,7 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 	})
 }
 
-func writeReceipts(folder string, events []client.Event, join joiner) error {
+func writeReceipts(folder string, events []client.Event, join extensionProver) error {
 	if err := makeReceiptFolder(folder); err != nil {
 		return err
 	}

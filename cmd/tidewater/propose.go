@@ -12,8 +12,8 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
-// drafter turns a command's flags and arguments into an action.
-type drafter func(from basis, args []string) (governance.Action, error)
+// actionMaker turns a command's flags and arguments into an action.
+type actionMaker func(from basis, args []string) (governance.Action, error)
 
 // basis gives an action what its flags leave open.
 type basis struct {
@@ -29,7 +29,7 @@ func (a *app) proposeCommand() *cobra.Command {
 		Short: "Propose a change for the members to vote on",
 		Long:  "Propose a change. Proposing is not voting: the proposer votes like any other member.",
 	}
-	for _, kind := range []func() (*cobra.Command, drafter){
+	for _, kind := range []func() (*cobra.Command, actionMaker){
 		proposeNodes, proposeMember, proposeAuditor, proposeRules, proposePlatform, proposeCode, proposeLoss, proposeFile,
 	} {
 		cmd.AddCommand(a.proposing(kind()))
@@ -38,7 +38,7 @@ func (a *app) proposeCommand() *cobra.Command {
 }
 
 // proposing gives a command all that proposals have in common.
-func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
+func (a *app) proposing(cmd *cobra.Command, makeAction actionMaker) *cobra.Command {
 	note := cmd.Flags().String("note", "", "your reason, in one line, which every member and auditor can read")
 	dryRun := cmd.Flags().Bool("dry-run", false, "check and show what it would do, and propose nothing")
 	write := a.governanceWrite(cmd, true)
@@ -57,7 +57,7 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 				return err
 			}
 		}
-		action, err := draft(from, args)
+		action, err := makeAction(from, args)
 		if err != nil {
 			return unreadableIsWrongCall(err)
 		}

@@ -17,7 +17,7 @@ import (
 
 const unprotectedUsage = "give up the protection against a dishonest member, which takes an even number of voters and one for each owner"
 
-func proposeNodes() (*cobra.Command, drafter) {
+func proposeNodes() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:     "nodes",
 		Short:   "Add, retire or replace nodes, several at once",
@@ -37,7 +37,7 @@ func proposeNodes() (*cobra.Command, drafter) {
 	}
 }
 
-func proposeMember() (*cobra.Command, drafter) {
+func proposeMember() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:   "member",
 		Short: "Admit or remove members, name a successor, or replace a member's keys",
@@ -68,7 +68,7 @@ A successor acts in the leaver's name, and must itself vote yes. The leaver's ow
 	}
 }
 
-func proposeAuditor() (*cobra.Command, drafter) {
+func proposeAuditor() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{Use: "auditor", Short: "Admit or remove auditors", Args: cobra.NoArgs}
 	var change governance.AuditorChange
 	add := cmd.Flags().StringSlice("add", nil, "new auditors: their `cards`")
@@ -79,7 +79,7 @@ func proposeAuditor() (*cobra.Command, drafter) {
 	}
 }
 
-func proposeRules() (*cobra.Command, drafter) {
+func proposeRules() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:     "rules",
 		Short:   "Change what proposals need in order to pass",
@@ -108,7 +108,7 @@ func proposeRules() (*cobra.Command, drafter) {
 	}
 }
 
-func proposePlatform() (*cobra.Command, drafter) {
+func proposePlatform() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{Use: "platform", Short: "Accept or drop the keys that sign nodes' reports", Args: cobra.NoArgs}
 	add := cmd.Flags().StringSlice("add", nil, "`keys` in base64, as in the \"platform\" field of a node's card")
 	remove := cmd.Flags().StringSlice("remove", nil, "`keys` to accept no more")
@@ -118,7 +118,7 @@ func proposePlatform() (*cobra.Command, drafter) {
 	}
 }
 
-func proposeCode() (*cobra.Command, drafter) {
+func proposeCode() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:   "code",
 		Short: "Accept or drop code versions, or raise the version of apply",
@@ -139,7 +139,7 @@ Only after that can a vote put a new version of apply, the rules that judge entr
 	}
 }
 
-func proposeLoss() (*cobra.Command, drafter) {
+func proposeLoss() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:   "loss FIRST-LAST...",
 		Short: "Accept that a range of the history is lost everywhere",
@@ -167,7 +167,7 @@ func parseRanges(args []string) (spans []governance.Span, err error) {
 	return spans, nil
 }
 
-func proposeFile() (*cobra.Command, drafter) {
+func proposeFile() (*cobra.Command, actionMaker) {
 	cmd := &cobra.Command{
 		Use:   "file ACTION.json",
 		Short: "Propose several kinds of change that pass or fail together",

@@ -40,7 +40,7 @@ that file is renewed in place, once the new certificate is proved to extend its 
 		if err != nil {
 			return err
 		}
-		deliver := func(r *receipt.Receipt, join joiner) error {
+		deliver := func(r *receipt.Receipt, join extensionProver) error {
 			proved, err := g.trust.Verify(r)
 			if err != nil {
 				return err
@@ -76,7 +76,7 @@ that file is renewed in place, once the new certificate is proved to extend its 
 }
 
 // joinThrough asks the nodes for the proofs.
-func joinThrough(ctx context.Context, c *client.Client) joiner {
+func joinThrough(ctx context.Context, c *client.Client) extensionProver {
 	return func(older, newer *receipt.Anchor) error {
 		_, err := audit.Join(ctx, c.Genesis().ID(), audit.Through(c), older, newer)
 		return err

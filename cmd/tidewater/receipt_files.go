@@ -66,18 +66,18 @@ var errOtherSalt = errors.New("holds the salt of another document")
 func storeReceipt(path string, r *receipt.Receipt) error { return receiptFile{path: path}.store(r) }
 
 // renewReceipt is storeReceipt, but gives the same entry's receipt the new certificate.
-func renewReceipt(path string, r *receipt.Receipt, join joiner) error {
-	return keepFork(filepath.Dir(path), receiptFile{path: path, join: join}.store(r))
+func renewReceipt(path string, r *receipt.Receipt, proveExtension extensionProver) error {
+	return keepFork(filepath.Dir(path), receiptFile{path: path, proveExtension: proveExtension}.store(r))
 }
 
 // A joiner proves that the newer of two certified checkpoints extends the older.
-type joiner func(older, newer *receipt.Anchor) error
+type extensionProver func(older, newer *receipt.Anchor) error
 
 // receiptFile is a path for a receipt, and what may become of the receipt that is there.
 type receiptFile struct {
-	path         string
-	displaceSalt bool   // another entry's receipt goes aside even if it has a salt
-	join         joiner // without it, the same entry's receipt keeps its certificate
+	path           string
+	displaceSalt   bool            // another entry's receipt goes aside even if it has a salt
+	proveExtension extensionProver // without it, the same entry's receipt keeps its certificate
 }
 
 func (f receiptFile) store(r *receipt.Receipt) error {
@@ -110,14 +110,14 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 	case isVoidBeside(old, r):
 		err = f.putAside(old, "a certificate that a recovery has given up")
 	case !isValidOn(old, r) || old.Certificate.Checkpoint == r.Certificate.Checkpoint:
-	case f.join == nil:
+	case f.proveExtension == nil:
 		merged = *old
 	case old.Certificate.Size > r.Certificate.Size: // The source of the new receipt cannot speak for the old certificate.
 		if err = audit.Compatible(r.Lineage.ID(), old.Anchor(), r.Anchor()); err == nil {
 			err = f.putAside(old, "a later certificate")
 		}
 	default:
-		if err = f.join(old.Anchor(), r.Anchor()); err != nil {
+		if err = f.proveExtension(old.Anchor(), r.Anchor()); err != nil {
 			err = fmt.Errorf("%s stays as it is, since the new certificate is not proved to extend its own: %w", f.path, err)
 		}
 	}

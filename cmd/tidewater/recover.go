@@ -78,7 +78,7 @@ type recoverySummary struct {
 
 func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recoverySummary {
 	if p.From > 0 && objections == nil { // A signer's objections have it already.
-		objections = []recovery.Objection{{Doubt: recovery.DoubtLoss, Reason: p.DescribeStart()}}
+		objections = []recovery.Objection{{Risk: recovery.RiskLoss, Reason: p.DescribeStart()}}
 	}
 	return &recoverySummary{
 		From:   p.From,
@@ -102,16 +102,16 @@ func (s *recoverySummary) write(w io.Writer) {
 	writeItems(w, steps)
 	fmt.Fprintf(w, "It takes %v, as signatures of members that own a majority of each set that it ends.\n", s.Needs)
 	fmt.Fprintf(w, "The new voters %sbear a dishonest member.\n", onlyIf(!s.Bears, "do not "))
-	var doubts []string
+	var risks []string
 	for _, loss := range s.Losses {
-		doubts = append(doubts, loss.String())
+		risks = append(risks, loss.String())
 	}
 	for _, objection := range s.Objections {
-		doubts = append(doubts, objection.Reason)
+		risks = append(risks, objection.Reason)
 	}
-	if slices.Sort(doubts); len(doubts) > 0 {
+	if slices.Sort(risks); len(risks) > 0 {
 		fmt.Fprintln(w, "Take note:")
-		writeItems(w, slices.Compact(doubts))
+		writeItems(w, slices.Compact(risks))
 	} else {
 		fmt.Fprintln(w, "The base holds everything that it was compared with.")
 	}

@@ -51,23 +51,23 @@ the history, lists all that the chosen base lacks, and writes plan.json and base
 		if err := readCards(&voters, *cards, "a node", func(c founding.Card) *governance.Admission { return c.Node }); err != nil {
 			return err
 		}
-		draft := recovery.Draft{
+		inputs := recovery.Inputs{
 			Genesis: g.Genesis, Trust: g.trust, Now: entry.TimeOf(time.Now()), Progress: reportProgress("entries"),
 			Nodes: func(*governance.Roster) ([]governance.Admission, error) { return voters, nil },
 		}
 		for _, path := range *replaces {
 			earlier, err := readNamed(path, recovery.ParsePlan)
-			if draft.Earlier = append(draft.Earlier, earlier); err != nil {
+			if inputs.Earlier = append(inputs.Earlier, earlier); err != nil {
 				return err
 			} else if earlier.Ledger() != g.ID() {
 				return fmt.Errorf("%s: %w", path, receipt.ErrOtherLedger)
 			}
 		}
-		if draft.Pool, err = pool.Open(cmd.Context(), g.Genesis, g.trust, sources...); err != nil {
+		if inputs.Pool, err = pool.Open(cmd.Context(), g.Genesis, g.trust, sources...); err != nil {
 			return err
 		}
-		defer draft.Pool.Close()
-		plan, err := draft.Save(cmd.Context(), *out)
+		defer inputs.Pool.Close()
+		plan, err := inputs.Save(cmd.Context(), *out)
 		if err != nil {
 			return err
 		}
@@ -81,8 +81,8 @@ the history, lists all that the chosen base lacks, and writes plan.json and base
 	return cmd
 }
 
-// overrulingFlags names the flag that overrules each doubt.
-var overrulingFlags = map[recovery.Doubt]string{recovery.DoubtLoss: "accept-loss", recovery.DoubtTime: "accept-time", recovery.DoubtUnprotected: "unprotected"}
+// overrulingFlags names the flag that overrules each risk.
+var overrulingFlags = map[recovery.Risk]string{recovery.RiskLoss: "accept-loss", recovery.RiskTime: "accept-time", recovery.RiskUnprotected: "unprotected"}
 
 func (a *app) signRecoveryCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -102,9 +102,9 @@ signature declares that none of your old nodes will ever sign again, so it erase
 	flags.StringSliceVar(&signer.Destroyed, "destroyed", nil, "`names` of your old voters of whose signing key no copy is left")
 	flags.StringArrayVar(&signer.Evidence, "check", nil, "compare the base with this `path` too: receipts, an export or a disk; may be repeated")
 	flags.StringVar(&signer.Base, "base", "", "the `file` of the base, without which a base on a fork of your history goes unnoticed")
-	flags.Bool(overrulingFlags[recovery.DoubtLoss], false, "sign even though the base lacks entries")
-	flags.Bool(overrulingFlags[recovery.DoubtTime], false, "sign even though ledger time would be ahead of your clock")
-	flags.Bool(overrulingFlags[recovery.DoubtUnprotected], false, "sign even though the new voters give up the protection against a dishonest member")
+	flags.Bool(overrulingFlags[recovery.RiskLoss], false, "sign even though the base lacks entries")
+	flags.Bool(overrulingFlags[recovery.RiskTime], false, "sign even though ledger time would be ahead of your clock")
+	flags.Bool(overrulingFlags[recovery.RiskUnprotected], false, "sign even though the new voters give up the protection against a dishonest member")
 	out := flags.String("out", "", "the `file` to write (default MEMBER.recovery-signature.json)")
 	dryRun := flags.Bool("dry-run", false, "check and show the plan, and change nothing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -117,9 +117,9 @@ signature declares that none of your old nodes will ever sign again, so it erase
 			return a.print(summary, summary.write)
 		}
 		for _, objection := range objections {
-			if overruled, _ := flags.GetBool(overrulingFlags[objection.Doubt]); !overruled {
+			if overruled, _ := flags.GetBool(overrulingFlags[objection.Risk]); !overruled {
 				return fmt.Errorf("nothing was signed or changed, because %s.\nSee all of the plan with --dry-run. Ask the planner for a better one, or sign with --%s",
-					objection.Reason, overrulingFlags[objection.Doubt])
+					objection.Reason, overrulingFlags[objection.Risk])
 			}
 		}
 		summary.File = cmp.Or(*out, signer.Profile.Name+".recovery-signature.json")

@@ -20,9 +20,9 @@ const (
 	promptRebuilds  = 3
 	maxRebuildPause = 30 * time.Second
 	calmAfter       = 10 * time.Minute
-	// gapPatience is how long the others must have been committing, with none of them giving the entries of
-	// a gap in the log, before the node stops asking.
-	gapPatience = 10 * time.Second
+	// riftPatience is how long the others must have been committing, with none of them giving the entries of
+	// a rift in the log, before the node stops asking.
+	riftPatience = 10 * time.Second
 )
 
 // watched runs work until stop ends, or the data folder is no longer the one that was opened. Either that
@@ -68,17 +68,17 @@ func (s *session) recover(err error) error {
 	return reopen{reason: fmt.Sprint("rebuilding after damage: ", err)}
 }
 
-// patchLog ends a mending session once the gap in the log is closed, or given up.
+// patchLog ends a mending session once the rift in the log is closed, or given up.
 func (s *session) patchLog(ctx context.Context) error {
-	err := s.transfers.PatchLog(ctx, gapPatience)
+	err := s.transfers.PatchLog(ctx, riftPatience)
 	if errors.Is(err, join.ErrNoSource) {
 		s.Log.Warn("the node will be confirmed through the others instead of mending its log", "cause", err)
-		err = s.data.Ledger.DropGap()
+		err = s.data.Ledger.DropRift()
 	}
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return reopen{reason: "the gap in the log is dealt with"}
+	return reopen{reason: "the entries that the log had lost are dealt with"}
 }

@@ -42,7 +42,7 @@ type Filled struct {
 	Held    uint64 `json:"held"` // how many entries the node knows to be committed
 }
 
-// Fill reads the history of the stopped node whose folder is dir, and fills its holes and any gap in its log from an
+// Fill reads the history of the stopped node whose folder is dir, and fills its holes and any rift in its log from an
 // auditor's export. It changes nothing that the node holds, and stores nothing that does not match the node's own tree.
 func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
 	n, release, err := holdStopped(dir)
@@ -63,16 +63,16 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	if err != nil {
 		return filled, err
 	}
-	for gap, open := data.Ledger.Gap(); open; gap, open = data.Ledger.Gap() {
+	for rift, open := data.Ledger.Rift(); open; rift, open = data.Ledger.Rift() {
 		if trouble := (&join.Node{Ledger: data.Ledger}).PatchFrom(export); trouble != nil {
-			filled.Lacking, filled.Trouble = []copies.Span{copies.Span(gap)}, "its log has lost them, and so needs "+trouble.Error()
+			filled.Lacking, filled.Trouble = []copies.Span{copies.Span(rift)}, "its log has lost them, and so needs "+trouble.Error()
 			return filled, data.Close()
 		}
-		filled.Entries += gap.End - gap.First
+		filled.Entries += rift.End - rift.First
 		if err := data.Close(); err != nil {
 			return filled, err
 		}
-		if data, err = n.openFolder(); err != nil { // which may show a further gap
+		if data, err = n.openFolder(); err != nil { // which may show a further rift
 			return filled, err
 		}
 	}

@@ -63,7 +63,7 @@ func (s *session) mend(stop context.Context) error {
 	parts.Go(func() { s.transfers.Keep(ctx) })
 	parts.Go(func() { s.seekDirectory(ctx) })
 
-	if _, gap := s.data.Ledger.Gap(); gap {
+	if _, rift := s.data.Ledger.Rift(); rift {
 		return s.patchLog(ctx)
 	}
 	err = context.Canceled

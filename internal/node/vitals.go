@@ -14,7 +14,7 @@ const (
 	// stallLimit is the longest that a write should wait while a majority is up.
 	stallLimit   = 2 * time.Second
 	samplePeriod = 250 * time.Millisecond
-	// Each trial read has the leader call on every follower, so a large network cannot afford many.
+	// Each test read has the leader call on every follower, so a large network cannot afford many.
 	readPeriod = 2 * time.Second
 )
 

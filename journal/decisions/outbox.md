@@ -116,7 +116,7 @@ The whole scenario then gave 9.1 s, and two of its three backlogs were gone in u
 - If a request fails or holds a "not now", the requests behind it follow its next copy, which costs them one round trip together. After three such failures a write is held, with the rest of its request, until the earlier one has a result.
 - Writes that are held one behind another, or have waited so for 500 ms, share a request of up to 1,000, whatever `MaxBatch` says.
 - No copy of a request saves a write while an earlier one of it is "not now". The leader names every such write in one reply, and the client sends the rest again at once, so they cost the request one round trip together, or a few if it takes the leader over 20 ms. A write that would be denied only once an earlier one of the request is saved costs another.
-- A backlog stays with the client. While it has one, it asks its node for [credit](../../docs/wire.md#credit), and lets only about 1,000 writes wait there, or fewer if they would wait over 100 ms. So it sends new writes as fast as the leader takes them, however late the receipts come.
+- A backlog stays with the client. While it has one, it asks its node for [clearance](../../docs/wire.md#clearance), and lets only about 1,000 writes wait there, or fewer if they would wait over 100 ms. So it sends new writes as fast as the leader takes them, however late the receipts come.
 - A flood of over 8,000 new writes that wait in the client is a backlog too, and shares the room evenly with the old one. What is new as an outage ends stays new for 2 s more. A node that is [not yet upgraded](../../docs/upgrading.md) cannot tell old writes from new ones, so there the client leaves only as many unanswered as get receipts within 100 ms more than the distance explains.
 - When an outage ends the client gives its node up to 1.3 s for the links between regions to warm up, or 4 s if that node is answering. That patience ends if the node has no room for a new write.
 - Once a client with a backlog has left one slow node, it stays for 10 s with any that answers, since each move sends the backlog again.

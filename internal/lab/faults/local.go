@@ -20,7 +20,7 @@ import (
 
 // local is a run on a network of its own, on this machine.
 type local struct {
-	*trial
+	*exercise
 	*machines
 	draw    *rand.Rand // used by the scenario's goroutine alone, so that a seed gives one plan
 	voters  []string   // as of the last settle
@@ -58,8 +58,8 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 		err = errors.Join(err, m.launch(name))
 	}
 	if err == nil {
-		err = conduct(ctx, config, m.Network, func(ctx context.Context, t *trial) {
-			l := &local{trial: t, machines: m, draw: rand.New(rand.NewPCG(config.Seed, 1)), retired: map[string]bool{}}
+		err = conduct(ctx, config, m.Network, func(ctx context.Context, t *exercise) {
+			l := &local{exercise: t, machines: m, draw: rand.New(rand.NewPCG(config.Seed, 1)), retired: map[string]bool{}}
 			l.noteRegions()
 			defer l.survey()()
 			if config.unborn {

@@ -10,7 +10,7 @@ import (
 )
 
 // watchProcessors records how late this machine wakes a sleeper.
-func (t *trial) watchProcessors(ctx context.Context) {
+func (t *exercise) watchProcessors(ctx context.Context) {
 	const nap = 20 * time.Millisecond
 	for ctx.Err() == nil {
 		var sample record.Pressure
@@ -27,7 +27,7 @@ func (t *trial) watchProcessors(ctx context.Context) {
 }
 
 // watchDisk records how long the disk under the evidence takes to sync.
-func (t *trial) watchDisk(ctx context.Context) {
+func (t *exercise) watchDisk(ctx context.Context) {
 	file, err := os.CreateTemp(t.config.Dir, "sync")
 	if t.must(err); err != nil {
 		return
@@ -43,7 +43,7 @@ func (t *trial) watchDisk(ctx context.Context) {
 	}
 }
 
-func (t *trial) sample(sample record.Pressure) {
+func (t *exercise) sample(sample record.Pressure) {
 	sample.At = record.Now()
 	t.Add(func(r *record.Record) { r.Pressure = append(r.Pressure, sample) })
 }

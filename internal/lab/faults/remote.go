@@ -57,7 +57,7 @@ func Watch(ctx context.Context, config Config, networkDir string, changes []Chan
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	err = conduct(ctx, config, network, func(ctx context.Context, t *trial) {
+	err = conduct(ctx, config, network, func(ctx context.Context, t *exercise) {
 		var steps []func()
 		for _, name := range network.Nodes() {
 			steps = append(steps, func() { t.probe(ctx, name) })
@@ -73,7 +73,7 @@ func Watch(ctx context.Context, config Config, networkDir string, changes []Chan
 	return Judge(config.Dir)
 }
 
-func (t *trial) change(change Change) {
+func (t *exercise) change(change Change) {
 	nodes := governance.NodeChange{Retire: change.Retire}
 	for _, name := range change.Add {
 		card, err := founding.ReadCard(t.network.NodeDir(name))
@@ -86,7 +86,7 @@ func (t *trial) change(change Change) {
 }
 
 // probe tries a node's port until ctx ends, and then records when the node was down.
-func (t *trial) probe(ctx context.Context, name string) {
+func (t *exercise) probe(ctx context.Context, name string) {
 	address := t.network.Address(name)
 	for _, fault := range downtimes(name, probe(ctx, func() outcome { return knock(address) })) {
 		t.Say("%v", fault)

@@ -15,7 +15,7 @@ import (
 
 // canvass proposes an action and gathers all the votes that it needs but one, along with a no and a
 // repeated vote. It returns the proposal, and the casting of the deciding vote.
-func (t *trial) canvass(action governance.Action) (proposal merkle.Hash, decide func()) {
+func (t *exercise) canvass(action governance.Action) (proposal merkle.Hash, decide func()) {
 	founders := t.network.Genesis.Charter.Members
 	vote := func(founder int, yes bool) func() {
 		return func() { t.Write(t.load.Client(founders[founder].Name), governance.Vote(proposal, yes), record.Write{}) }
@@ -39,13 +39,13 @@ func (t *trial) canvass(action governance.Action) (proposal merkle.Hash, decide 
 }
 
 // pass carries an action through.
-func (t *trial) pass(action governance.Action) {
+func (t *exercise) pass(action governance.Action) {
 	_, decide := t.canvass(action)
 	decide()
 }
 
 // roster reads and records the roster, however long an outage takes.
-func (t *trial) roster() *governance.Roster {
+func (t *exercise) roster() *governance.Roster {
 	ctx, cancel := context.WithTimeout(context.Background(), load.Patience)
 	defer cancel()
 	roster, _, err := t.Roster(ctx, t.observer)

@@ -61,7 +61,7 @@ func (s syncs) cheapest() syncCost {
 
 // measureSyncs lets the ways take turns, so that all meet the same disturbances.
 func measureSyncs(dir string, s Scenario) (costs syncs, err error) {
-	var trials [len(syncWays)]syncTrial
+	var trials [len(syncWays)]syncSamples
 	for i, way := range syncWays {
 		for j := range 2 * s.Voters {
 			log, err := openLog(filepath.Join(dir, fmt.Sprintf("log-%d-%d", i, j)), way)
@@ -86,14 +86,14 @@ func measureSyncs(dir string, s Scenario) (costs syncs, err error) {
 	return costs, nil
 }
 
-// syncTrial gathers the samples of one way. It has a log and a counter for each voter.
-type syncTrial struct {
+// syncSamples gathers the samples of one way. It has a log and a counter for each voter.
+type syncSamples struct {
 	logs                                          []*logFile
 	alone, crowded, rested, cpu                   []float64
 	quorum, pacedQuorum, restedQuorum, bareQuorum []float64
 }
 
-func (t *syncTrial) run(s Scenario) error {
+func (t *syncSamples) run(s Scenario) error {
 	logs, counters, majority := t.logs[:s.Voters], t.logs[s.Voters:], s.majority()
 	if err := errors.Join(t.runAlone(logs[0]), t.runCrowded(logs)); err != nil || !logs[0].way.zeroed {
 		return err
@@ -107,7 +107,7 @@ func (t *syncTrial) run(s Scenario) error {
 	)
 }
 
-func (t *syncTrial) runAlone(log *logFile) error {
+func (t *syncSamples) runAlone(log *logFile) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	return repeatFor(syncSpan, func() error {
@@ -118,7 +118,7 @@ func (t *syncTrial) runAlone(log *logFile) error {
 	})
 }
 
-func (t *syncTrial) runCrowded(logs []*logFile) error {
+func (t *syncSamples) runCrowded(logs []*logFile) error {
 	waits := make([][]float64, len(logs))
 	err := together(len(logs), func(i int) error {
 		return repeatFor(syncSpan, func() error {

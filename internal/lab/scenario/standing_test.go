@@ -64,15 +64,15 @@ type answered struct {
 	reply
 }
 
-// trial holds the calls of one seed that can be repeated.
-type trial struct {
+// repeater holds the calls of one seed that can be repeated.
+type repeater struct {
 	*desk
 	standing []answered // saved or refused
 	waiting  []answered // not now
 }
 
 // note files an answer. After one that may have changed the ledger, every earlier answer must stand.
-func (t *trial) note(w wish, r reply) {
+func (t *repeater) note(w wish, r reply) {
 	switch {
 	case r.Result == "unknown" || r.Result == "":
 		t.Fatalf("%+v got no answer: %s", w, r.text)
@@ -87,7 +87,7 @@ func (t *trial) note(w wish, r reply) {
 	}
 }
 
-func (t *trial) repeatStanding() {
+func (t *repeater) repeatStanding() {
 	var group errgroup.Group
 	group.SetLimit(8)
 	for _, first := range t.standing {
@@ -107,7 +107,7 @@ func (t *trial) repeatStanding() {
 	}
 }
 
-func (t *trial) repeatWaiting() {
+func (t *repeater) repeatWaiting() {
 	waiting := t.waiting
 	t.waiting = nil
 	for _, call := range waiting {
@@ -115,7 +115,7 @@ func (t *trial) repeatWaiting() {
 	}
 }
 
-func (t *trial) play(through door, reader *client.Client, name string, seed uint64) {
+func (t *repeater) play(through door, reader *client.Client, name string, seed uint64) {
 	random, steps := rand.New(rand.NewPCG(seed, 0)), story("shipper1/"+name, "bank1/"+name)
 	present := func(w wish) uint64 { return t.versionOf(reader, w) }
 	for _, step := range steps {
@@ -149,7 +149,7 @@ func TestSavedAndRefusedStandAtEveryRepeat(t *testing.T) {
 		for seed := range cmp.Or(way.seeds, 8) {
 			name := fmt.Sprint(way.name, seed)
 			t.Run(name, func(t *testing.T) {
-				(&trial{desk: &desk{t, d.Network, d.folder, nil}}).play(way.door, reader, name, seed)
+				(&repeater{desk: &desk{t, d.Network, d.folder, nil}}).play(way.door, reader, name, seed)
 			})
 		}
 	}

@@ -71,7 +71,7 @@ func (w *world) call(p *process, requests ...*entry.Request) *call {
 		c.Requests = append(c.Requests, request.Append(nil))
 	}
 	w.input(p, func(now replica.Now) {
-		if p.desk.Offer(now.Elapsed, &c.Batch) {
+		if p.desk.Accept(now.Elapsed, &c.Batch) {
 			p.calls++
 		}
 	})

@@ -210,7 +210,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A voter that has caught up stays with its supplier, and so never signs.
 	{"supply-for-ever", []edit{
-		inCore("supply.go", "p.voter && p.match >= p.supply.mark", "false"),
+		inCore("supply.go", "p.voter && p.match >= p.supply.target", "false"),
 	}},
 	// Writes go on to a node that has had a pre-vote, though another has won.
 	{"backs-the-loser", []edit{

@@ -71,7 +71,7 @@ func (w *world) planRecovery(survivors, fresh set, base io.Writer) (plan *recove
 	genesis := w.consortium.Genesis
 	trust, err := installed.Founding(genesis)
 	must(err)
-	draft := recovery.Draft{Genesis: genesis, Trust: cmp.Or(w.machines[len(w.machines)-1].order, trust), Pool: new(pool.Pool), Now: epoch.Add(w.now)}
+	draft := recovery.Inputs{Genesis: genesis, Trust: cmp.Or(w.machines[len(w.machines)-1].order, trust), Pool: new(pool.Pool), Now: epoch.Add(w.now)}
 	for id := range survivors.ids() {
 		l, err := ledger.Open(w.machines[id].disk.fs, ledgerDir, ledger.Tiny())
 		must(err)

@@ -63,7 +63,7 @@ func (w *world) flip(m *machine, pick func(data []byte) int) {
 func (w *world) mendLog(m *machine) (ready bool) {
 	l, err := ledger.Open(m.disk.fs, ledgerDir, ledger.Tiny())
 	must(err)
-	gap, open := l.Gap()
+	gap, open := l.Rift()
 	switch m.mending = open; {
 	case !open:
 		if state.NewInMemory(w.consortium.Genesis, m.disk.store.Clone()).Size() > max(l.Committed(), 1) {
@@ -76,7 +76,7 @@ func (w *world) mendLog(m *machine) (ready bool) {
 		m.hurt = m.wasHurt || after.Damaged() || !w.trusts(m, after)
 	case !w.calm && w.chance(0.25):
 		w.count("gaps given up")
-		must(l.DropGap())
+		must(l.DropRift())
 	}
 	w.after(w.upTo(100*ms), func() {
 		if m.mending {

@@ -124,7 +124,7 @@ func (s *sender) send(sent *outbox.Flight) {
 	s.logf("%s sends %v", s.member, f)
 	s.after(ms/4, func() {
 		s.input(f.node, func(now replica.Now) {
-			if f.node.desk.Offer(now.Elapsed, &f.Batch) {
+			if f.node.desk.Accept(now.Elapsed, &f.Batch) {
 				f.node.calls++
 			} else {
 				f.fail(true, outbox.Busy)

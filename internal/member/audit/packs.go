@@ -214,7 +214,7 @@ func (t packTree) bundles(position, end uint64) (found []*pack.Bundle, err error
 			return err
 		}
 		end, r := min(end, pieceEnd(page.Page, position)), t.reader(o)
-		offset, length := page.Extent(position, end)
+		offset, length := page.Locate(position, end)
 		piece := make([]byte, length)
 		if err := pack.Fill(r.File, piece, offset); err != nil {
 			return err
@@ -242,7 +242,7 @@ func pieceEnd(page *pack.Page, position uint64) uint64 {
 	step := uint64(1) << pack.Standard.BundleHeight
 	end := position/step*step + step
 	for ; end < page.End; end += step {
-		if _, length := page.Extent(position, end+step); length > pieceBytes {
+		if _, length := page.Locate(position, end+step); length > pieceBytes {
 			break
 		}
 	}

@@ -2,7 +2,7 @@
 // reads the secrets of at most one member, and only public files pass between them:
 //
 //  1. Each stops its old nodes, makes a new one, and sends out its card and whatever it has of the ledger.
-//  2. Anyone pools those, and plans the order on the best log (Draft).
+//  2. Anyone pools those, and plans the order on the best log (Inputs.Save).
 //  3. Each compares the plan with what it knows, ends its old nodes, and signs (Review, Sign).
 //  4. Anyone gathers the signatures into the order (Assemble).
 //  5. Each installs the order in its profiles and its new node (Installation).
@@ -37,8 +37,8 @@ var ErrHole = errors.New("nothing in the pool has the entry")
 // Progress is told now and then how many of a total of entries are done.
 type Progress = func(done, total uint64)
 
-// Draft is what a plan is made from.
-type Draft struct {
+// Inputs are what a plan is made from.
+type Inputs struct {
 	Genesis *governance.Genesis
 	Trust   *receipt.Trust // by the genesis, and by the order of the last recovery
 	Pool    *pool.Pool
@@ -57,7 +57,7 @@ const (
 )
 
 // Save makes a folder with the plan and the base, or leaves nothing. It keeps the ledger's state there meanwhile.
-func (d *Draft) Save(ctx context.Context, dir string) (plan *Plan, err error) {
+func (d *Inputs) Save(ctx context.Context, dir string) (plan *Plan, err error) {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, fmt.Errorf("a plan needs a new folder: %w", err)
 	}
@@ -81,7 +81,7 @@ func (d *Draft) Save(ctx context.Context, dir string) (plan *Plan, err error) {
 	return plan, files.Replace(filepath.Join(dir, PlanFile), plan.Marshal(), 0o644)
 }
 
-func (d *Draft) saveBase(ctx context.Context, dir string, from *pool.State) (plan *Plan, err error) {
+func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.State) (plan *Plan, err error) {
 	base, err := os.Create(filepath.Join(dir, BaseFile))
 	if err != nil {
 		return nil, err
@@ -94,12 +94,12 @@ func (d *Draft) saveBase(ctx context.Context, dir string, from *pool.State) (pla
 }
 
 // Plan is Save for a small ledger whose whole history is in the pool. It keeps the state in memory.
-func (d *Draft) Plan(ctx context.Context, base io.Writer) (*Plan, error) {
+func (d *Inputs) Plan(ctx context.Context, base io.Writer) (*Plan, error) {
 	return d.plan(ctx, state.Config{Genesis: d.Genesis}, nil, base)
 }
 
 // plan replays the best log from a pooled state or, if that is nil, from the genesis. It writes that log as the file of the base.
-func (d *Draft) plan(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*Plan, error) {
+func (d *Inputs) plan(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*Plan, error) {
 	if len(d.Pool.Logs) == 0 {
 		return nil, errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs")
 	}
@@ -143,7 +143,7 @@ func orSilent(progress Progress) Progress {
 }
 
 // lineageOf returns a state's lineage, and the orders in that.
-func (d *Draft) lineageOf(machine *state.Machine) (o receipt.Order, err error) {
+func (d *Inputs) lineageOf(machine *state.Machine) (o receipt.Order, err error) {
 	view := machine.View()
 	defer view.Release()
 	o.Lineage = receipt.Lineage{Genesis: d.Genesis.Hash(), First: d.Genesis.FirstSet()}
@@ -157,7 +157,7 @@ func (d *Draft) lineageOf(machine *state.Machine) (o receipt.Order, err error) {
 	return o, err
 }
 
-func (d *Draft) planOnBase(r *replay) (*Plan, error) {
+func (d *Inputs) planOnBase(r *replay) (*Plan, error) {
 	before, err := d.lineageOf(r.machine)
 	if err != nil {
 		return nil, err
@@ -194,7 +194,7 @@ func (d *Draft) planOnBase(r *replay) (*Plan, error) {
 }
 
 // setsHeardOf returns the node sets that the pool's proofs and the earlier plans name.
-func (d *Draft) setsHeardOf() []entry.NodeSet {
+func (d *Inputs) setsHeardOf() []entry.NodeSet {
 	sets := d.Trust.Sets()
 	for _, earlier := range d.Earlier {
 		sets = append(sets, earlier.bindings()...)

@@ -18,7 +18,7 @@ import (
 
 func TestAnOrderNeedsTheRulesAndTheOwnersOfAMajority(t *testing.T) {
 	s := newScene(t)
-	plan, base := s.plan(s.draft(newVoters))
+	plan, base := s.plan(s.inputs(newVoters))
 	check(t, s.install(plan, base, owners), "")
 	check(t, s.install(plan, base, owners[:3]), "3 members have signed the recovery order, where 4 are needed")
 	check(t, s.install(plan, base, []int{2, 3, 4, 5}), "own 2 of the 4 voters of set 0")
@@ -32,7 +32,7 @@ func TestTheSignersMustOwnAMajorityOfASetThatWasVotedFor(t *testing.T) {
 		s.write(step.Member, step.Write)
 	}
 	s.seal()
-	plan, base := s.plan(s.draft(newVoters))
+	plan, base := s.plan(s.inputs(newVoters))
 	check(t, s.install(plan, base, owners), "own 2 of the 4 voters of set 1")
 	check(t, s.install(plan, base, []int{1, 2, 3, 4}), "")
 	plan.Recovery.Ended = nil
@@ -49,7 +49,7 @@ func TestNoNodeIsInstalledUnderAFalsePlan(t *testing.T) {
 		"not the base of this order":       func(p *recovery.Plan) { p.Base.Edge[0][0]++ },
 	} {
 		s := newScene(t)
-		plan, base := s.plan(s.draft(newVoters))
+		plan, base := s.plan(s.inputs(newVoters))
 		lie(plan)
 		check(t, s.install(plan, base, owners), want)
 	}
@@ -58,7 +58,7 @@ func TestNoNodeIsInstalledUnderAFalsePlan(t *testing.T) {
 func TestADamagedBaseIsRefused(t *testing.T) {
 	s := newScene(t)
 	s.save("a")
-	plan, base := s.plan(s.draft(newVoters))
+	plan, base := s.plan(s.inputs(newVoters))
 	for at := len(base) - 1; at >= 0; at -= 97 {
 		flipped := bytes.Clone(base)
 		flipped[at] ^= 1
@@ -71,13 +71,13 @@ func TestADamagedBaseIsRefused(t *testing.T) {
 // Keys that have been replaced cannot sign on the present base. On a base of their own time they can, so that order must have no standing.
 func TestReplacedKeysFoolNobody(t *testing.T) {
 	s := newScene(t)
-	stale, staleBase := s.plan(s.draft(otherVoters))
+	stale, staleBase := s.plan(s.inputs(otherVoters))
 	card := governancetest.NewCard("shipper2", governance.Shipper, s.NewKey("a"), s.NewKey("b"))
 	for _, step := range s.Pass(s.machine.Roster(), governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}, Remove: []string{"insurer1"}}}) {
 		s.write(step.Member, step.Write)
 	}
 	s.seal()
-	plan, base := s.plan(s.draft(newVoters))
+	plan, base := s.plan(s.inputs(newVoters))
 	check(t, s.install(plan, base, []int{0, 1, 2, 4}), "the governance key of shipper2 has not signed")
 	check(t, s.install(plan, base, []int{0, 1, 2, 5}), "insurer1 has signed the recovery order, and has no vote")
 
@@ -94,17 +94,17 @@ func TestAStaleBaseIsExposed(t *testing.T) {
 	stale, ahead := newScene(t), newScene(t)
 	stale.save("kept")
 	kept, lost := ahead.save("kept"), ahead.save("lost")
-	plan, _ := stale.plan(stale.draft(newVoters, kept, lost))
+	plan, _ := stale.plan(stale.inputs(newVoters, kept, lost))
 	if len(plan.Losses) != 1 || plan.Losses[0].Source != lost || plan.Losses[0].Document != "lost" || plan.Base.Certified() != plan.Base.Size {
 		t.Fatalf("the plan lists %v, on %+v", plan.Losses, plan.Base)
 	}
-	plan, _ = stale.plan(stale.draft(newVoters, kept))
+	plan, _ = stale.plan(stale.inputs(newVoters, kept))
 	signer := stale.signer()
 	if objections := must(signer.Review(t.Context(), plan)); len(objections) > 0 {
 		t.Fatal(objections)
 	}
 	signer.Evidence, signer.Now = []string{lost}, now.Add(-time.Hour)
-	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 2 || objections[0].Doubt != recovery.DoubtLoss || objections[1].Doubt != recovery.DoubtTime {
+	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 2 || objections[0].Risk != recovery.RiskLoss || objections[1].Risk != recovery.RiskTime {
 		t.Fatal(objections)
 	}
 }
@@ -113,12 +113,12 @@ func TestATailThatAReceiptContradictsOrThatIsDatedAheadIsDropped(t *testing.T) {
 	liar, honest := newScene(t), newScene(t)
 	liar.save("one")
 	liar.save("two")
-	draft := liar.draft(newVoters, honest.save("saved"))
+	inputs := liar.inputs(newVoters, honest.save("saved"))
 	size := honest.ledger.Size()
 	honest.time = now.Add(time.Hour)
 	honest.save("ahead")
-	check(t, draft.Pool.AddLedger("honest", honest.ledger), "")
-	if plan, _ := liar.plan(draft); plan.Base.Size != size || plan.Base.Certified() != size || len(plan.Losses) != 2 {
+	check(t, inputs.Pool.AddLedger("honest", honest.ledger), "")
+	if plan, _ := liar.plan(inputs); plan.Base.Size != size || plan.Base.Certified() != size || len(plan.Losses) != 2 {
 		t.Fatalf("the base is %+v, and lacks %v", plan.Base, plan.Losses)
 	}
 }
@@ -127,7 +127,7 @@ func TestAPoolWithAForkIsRefused(t *testing.T) {
 	s, other := newScene(t), newScene(t)
 	s.save("one")
 	s.ledger.Commit(s.seal())
-	_, err := s.draft(newVoters, other.save("two")).Plan(t.Context(), io.Discard)
+	_, err := s.inputs(newVoters, other.save("two")).Plan(t.Context(), io.Discard)
 	check(t, err, "the history has forked")
 }
 
@@ -135,20 +135,20 @@ func TestASignerFindsThatTheBaseLiesOnAFork(t *testing.T) {
 	forged, own := newScene(t), newScene(t)
 	forged.save("one")
 	forged.ledger.Commit(forged.seal())
-	plan, base := forged.plan(forged.draft(newVoters))
+	plan, base := forged.plan(forged.inputs(newVoters))
 	signer := own.signer()
 	signer.Evidence, signer.Base = []string{own.save("two")}, filepath.Join(t.TempDir(), "base")
 	check(t, os.WriteFile(signer.Base, base, 0o600), "")
-	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 1 || objections[0].Doubt != recovery.DoubtLoss {
+	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 1 || objections[0].Risk != recovery.RiskLoss {
 		t.Fatal(objections)
 	}
 }
 
 func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	s := newScene(t)
-	signer, draft := s.signer(), s.draft(otherVoters)
-	first, _ := s.plan(s.draft(newVoters))
-	rival, _ := s.plan(draft)
+	signer, inputs := s.signer(), s.inputs(otherVoters)
+	first, _ := s.plan(s.inputs(newVoters))
+	rival, _ := s.plan(inputs)
 	must(signer.Sign(first))
 	_, err := signer.Review(t.Context(), rival)
 	check(t, err, "has signed a rival plan")
@@ -162,8 +162,8 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	check(t, install(first), "")
 	check(t, install(rival), "signed both: bank1, bank2, bank3, shipper1")
 
-	draft.Earlier = []*recovery.Plan{first}
-	successor, _ := s.plan(draft)
+	inputs.Earlier = []*recovery.Plan{first}
+	successor, _ := s.plan(inputs)
 	must(signer.Review(t.Context(), successor))
 	_, err = signer.Sign(successor)
 	check(t, err, "declares that node n5 will never sign again")
@@ -173,7 +173,7 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 
 func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
 	s, dir := newScene(t), t.TempDir()
-	plan, _ := s.plan(s.draft(newVoters))
+	plan, _ := s.plan(s.inputs(newVoters))
 	first := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, owners)))
 	second := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, []int{0, 1, 2, 3, 4})))
 	if string(first.Marshal()) != string(second.Marshal()) {
@@ -183,7 +183,7 @@ func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
 
 func TestAFingerprintNamesOneEntry(t *testing.T) {
 	s := newScene(t)
-	plan, _ := s.plan(s.draft(newVoters))
+	plan, _ := s.plan(s.inputs(newVoters))
 	known.Bug(t, "two-orders-of-one-plan", func() error {
 		made := func(members ...int) *receipt.Trust {
 			return must(must(recovery.AssembleOnce(t.TempDir(), plan, s.signatures(plan, members))).Installed(s.Genesis.ID()))
@@ -199,7 +199,7 @@ func FuzzPlan(f *testing.F) {
 	f.Add(0, []byte{})
 	f.Fuzz(func(t *testing.T, at int, patch []byte) {
 		s := newScene(t)
-		plan, base := s.plan(s.draft(newVoters))
+		plan, base := s.plan(s.inputs(newVoters))
 		file := plan.Marshal()
 		copy(file[max(at, 0)%len(file):], patch)
 		copy(base[max(at, 0)%len(base):], patch)

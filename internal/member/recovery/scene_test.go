@@ -104,9 +104,9 @@ var (
 	owners      = []int{0, 1, 2, 3}
 )
 
-// draft pools the disk and some files.
-func (s *scene) draft(voters []string, files ...string) *recovery.Draft {
-	d := &recovery.Draft{Genesis: s.Genesis, Trust: s.founding(), Pool: must(pool.Open(s.t.Context(), s.Genesis, s.founding(), files...)), Now: now}
+// inputs pools the disk and some files.
+func (s *scene) inputs(voters []string, files ...string) *recovery.Inputs {
+	d := &recovery.Inputs{Genesis: s.Genesis, Trust: s.founding(), Pool: must(pool.Open(s.t.Context(), s.Genesis, s.founding(), files...)), Now: now}
 	d.Nodes = func(*governance.Roster) ([]governance.Admission, error) {
 		return s.ChangeNodes(voters, nil).Nodes.Add, nil
 	}
@@ -115,7 +115,7 @@ func (s *scene) draft(voters []string, files ...string) *recovery.Draft {
 }
 
 // plan returns a draft's plan as its readers get it, and the base.
-func (s *scene) plan(d *recovery.Draft) (*recovery.Plan, []byte) {
+func (s *scene) plan(d *recovery.Inputs) (*recovery.Plan, []byte) {
 	var base bytes.Buffer
 	return must(recovery.ParsePlan(must(d.Plan(s.t.Context(), &base)).Marshal())), base.Bytes()
 }

@@ -28,19 +28,19 @@ import (
 // signedFile is where a profile keeps the last plan that it has signed.
 const signedFile = "signed-plan.json"
 
-// Doubt is a kind of objection to a plan that a member may overrule.
-type Doubt string
+// Risk is a kind of objection to a plan that a member may overrule.
+type Risk string
 
 // The doubts.
 const (
-	DoubtLoss        Doubt = "loss"        // the base lacks something that the member or the pool has
-	DoubtTime        Doubt = "time"        // ledger time would go on from well past the member's clock
-	DoubtUnprotected Doubt = "unprotected" // the old voters bore a dishonest member, and the new ones do not
+	RiskLoss        Risk = "loss"        // the base lacks something that the member or the pool has
+	RiskTime        Risk = "time"        // ledger time would go on from well past the member's clock
+	RiskUnprotected Risk = "unprotected" // the old voters bore a dishonest member, and the new ones do not
 )
 
 // Objection is a reason not to sign.
 type Objection struct {
-	Doubt  Doubt  `json:"doubt"`
+	Risk   Risk   `json:"doubt"`
 	Reason string `json:"reason"`
 }
 
@@ -79,25 +79,25 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 			return nil, err
 		}
 	}
-	object := func(doubt Doubt, format string, args ...any) {
-		if o := (Objection{doubt, fmt.Sprintf(format, args...)}); !slices.Contains(objections, o) {
+	object := func(risk Risk, format string, args ...any) {
+		if o := (Objection{risk, fmt.Sprintf(format, args...)}); !slices.Contains(objections, o) {
 			objections = append(objections, o)
 		}
 	}
 	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, holds)) {
-		object(DoubtLoss, "%v", loss)
+		object(RiskLoss, "%v", loss)
 	}
 	if p.From > 0 {
-		object(DoubtLoss, "%s", p.DescribeStart())
+		object(RiskLoss, "%s", p.DescribeStart())
 	}
 	if seen > p.Base.Size {
-		object(DoubtLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)
+		object(RiskLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)
 	}
 	if p.Time > s.Now.Add(clockSlack) {
-		object(DoubtTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)
+		object(RiskTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)
 	}
 	if governance.BearsDishonestMember(p.Ends()[0]) && !governance.BearsDishonestMember(p.Set) {
-		object(DoubtUnprotected, "one dishonest member could fork the ledger afterwards, since the new voters are an odd number or one member owns two")
+		object(RiskUnprotected, "one dishonest member could fork the ledger afterwards, since the new voters are an odd number or one member owns two")
 	}
 	return objections, nil
 }

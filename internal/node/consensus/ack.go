@@ -26,7 +26,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Number: f.received, Refusal: f.refusal,
 		Size: c.received(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Reluctant: c.reluctant(), Traits: c.ownTraits(), Reach: c.offeredReach(), Span: c.offeredSpan(), Unreached: c.unreached(),
+		Reluctant: c.reluctant(), Traits: c.ownTraits(), Reach: c.statedReach(), Span: c.statedSpan(), Unreached: c.unreached(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

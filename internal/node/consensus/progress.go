@@ -167,7 +167,7 @@ type commitSample struct {
 	at   time.Duration
 }
 
-// noteCommit keeps marks for longer than any follower may trail.
+// noteCommit keeps samples for longer than any follower may trail.
 func (c *Core) noteCommit() {
 	l := c.leading
 	l.commits = slices.DeleteFunc(l.commits, func(m commitSample) bool { return c.clock.since(m.at) > 2*c.timing.ElectionTimeout })
@@ -178,9 +178,9 @@ func (c *Core) noteCommit() {
 func (c *Core) checkPace(p *progress) {
 	slack := paceSlack*c.timing.Heartbeat + p.link.roundTrip
 	p.reachedAt = 0
-	for _, mark := range c.leading.commits {
-		if mark.size <= p.said {
-			p.reachedAt = mark.at
+	for _, sample := range c.leading.commits {
+		if sample.size <= p.said {
+			p.reachedAt = sample.at
 		}
 	}
 	lags := p.reachedAt == 0 || c.clock.since(p.reachedAt) > slack+c.timing.Heartbeat

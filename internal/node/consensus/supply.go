@@ -28,7 +28,7 @@ const (
 // supply is the leader's record of how a follower is supplied.
 type supply struct {
 	supplier *progress     // nil while the leader feeds it
-	mark     uint64        // its supplier's commit point at the last heartbeat
+	target   uint64        // its supplier's commit point at the last heartbeat
 	movingAt time.Duration // when it was given a supplier, or last stood at the mark
 	failures int           // which also turn the choice to another neighbour
 	restsTo  time.Duration
@@ -37,7 +37,7 @@ type supply struct {
 // supplied tells whether a neighbour feeds a follower. A voter is taken back as soon as it has caught up, since it
 // can sign only what is not yet committed.
 func (p *progress) supplied() bool {
-	if p.voter && p.match >= p.supply.mark {
+	if p.voter && p.match >= p.supply.target {
 		p.supply.supplier = nil
 	}
 	return p.supply.supplier != nil
@@ -53,7 +53,7 @@ func (p *progress) supplierName() string {
 // chooseSupplier runs at each heartbeat.
 func (c *Core) chooseSupplier(p *progress) {
 	s, now := &p.supply, c.clock.now
-	if p.supplied() && p.match >= s.mark {
+	if p.supplied() && p.match >= s.target {
 		if s.movingAt = now; c.keepsPace(s.supplier) {
 			p.sentAt = now // so it keeps pace too
 		}
@@ -71,7 +71,7 @@ func (c *Core) chooseSupplier(p *progress) {
 		// The first is likely to be the relay, which has work enough.
 		s.supplier, s.movingAt, p.relayed = able[len(able)-1-s.failures%len(able)], now, true
 	}
-	s.mark = s.supplier.commit
+	s.target = s.supplier.commit
 }
 
 // suppliersFor returns the neighbours that should feed a follower in the leader's place, if any.

@@ -82,15 +82,15 @@ func (c *Core) resign(abstain time.Duration) {
 	c.election.standAt += abstain
 }
 
-// offeredReach is none from a node that is stopping, since it will not stand.
-func (c *Core) offeredReach() time.Duration {
+// statedReach is none from a node that is stopping, since it will not stand.
+func (c *Core) statedReach() time.Duration {
 	if c.election.stopping {
 		return 0
 	}
 	return c.reach
 }
 
-func (c *Core) offeredSpan() time.Duration {
+func (c *Core) statedSpan() time.Duration {
 	if c.record.HidesSpan(c.clock.now, c.timing.ofPlacement()) {
 		return 0
 	}

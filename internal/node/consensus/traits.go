@@ -19,7 +19,7 @@ const (
 
 // The traits of a heartbeat, beside Said. They use the same bits. A resignation may have Beside too.
 const (
-	Excused  Traits = Idle    // its lateness is no ground for a trial that it has not asked for
+	Excused  Traits = Idle    // the leader knows why it is late, so followers must not start a trial unasked
 	Beside   Traits = Narrow  // the follower gets its entries in time while a quorum does not, so it would lead behind the same line
 	Decisive Traits = Wider   // a voter that passes this trial may oust the leader
 	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere

@@ -172,8 +172,8 @@ func (d *Data) open(c Config, found survey) (err error) {
 		return err
 	}
 	err = stateErr
-	_, gap := d.Ledger.Gap()                                                                       // The state may well be past it.
-	if err == nil && !gap && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
+	_, rift := d.Ledger.Rift()                                                                      // The state may well be past it.
+	if err == nil && !rift && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
 		err = fmt.Errorf("%w: it is at %d, past the ledger's commit, %d", state.ErrDamaged, d.State.Size(), d.Ledger.Committed())
 	}
 	if errors.Is(err, state.ErrDamaged) {
@@ -190,10 +190,10 @@ func (d *Data) open(c Config, found survey) (err error) {
 // removed or mounted over, and the cure is to close them and open them again. Any goroutine may call it.
 func (d *Data) Check() error { return cmp.Or(d.guard.check(), d.Ledger.Failure()) }
 
-// Replayable tells whether the ledger has no gap, no known hole or doubted remote pack from the state's position on, and the
+// Replayable tells whether the ledger has no rift, no known hole or doubted remote pack from the state's position on, and the
 // tree's edge at that position. It must not run beside the state's ordered goroutine.
 func (d *Data) Replayable() bool {
-	if _, gap := d.Ledger.Gap(); gap {
+	if _, rift := d.Ledger.Rift(); rift {
 		return false
 	}
 	from := d.State.Size()

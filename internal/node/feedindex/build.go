@@ -106,10 +106,10 @@ func (x *Index) CatchUp(ctx context.Context) {
 		} else if x.takeUp(number) {
 			continue
 		}
-		drafts, err := x.build(ctx, first, end)
+		unsavedLists, err := x.build(ctx, first, end)
 		built := err == nil
 		if built {
-			err = x.save(number, drafts)
+			err = x.save(number, unsavedLists)
 		}
 		if ctx.Err() != nil {
 			return
@@ -130,10 +130,10 @@ type write struct {
 }
 
 // build lists the members that EachConcerned and EachWitnessed would visit for each entry of a segment.
-func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
-	marks := newMarks(x.Members(), first, end)
+func (x *Index) build(ctx context.Context, first, end uint64) ([]unsavedList, error) {
+	marks := newBitTable(x.Members(), first, end)
 	if x.markRecent(marks, first, end) {
-		return marks.drafts(), nil
+		return marks.unsavedLists(), nil
 	}
 	if err := x.markBystanders(marks, first, end); err != nil {
 		return nil, err
@@ -181,11 +181,11 @@ func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
 			}
 		}
 	}
-	return marks.drafts(), nil
+	return marks.unsavedLists(), nil
 }
 
 // markRecent marks what the rules have noted of a segment, and tells whether that is all.
-func (x *Index) markRecent(marks *marks, first, end uint64) bool {
+func (x *Index) markRecent(marks *bitTable, first, end uint64) bool {
 	sets := make([]rules.MemberSet, min(end-first, readEntries))
 	for marks.position = first; marks.position < end; {
 		if x.Concerned == nil || !x.Concerned(marks.position, sets) {
@@ -203,7 +203,7 @@ func (x *Index) markRecent(marks *marks, first, end uint64) bool {
 }
 
 // markBystanders reads the rows of bystanders with one scan, since they lie in the order of their positions.
-func (x *Index) markBystanders(marks *marks, first, end uint64) error {
+func (x *Index) markBystanders(marks *bitTable, first, end uint64) error {
 	var malformed error
 	startKey, endKey := trade.BystandersRange(first, end)
 	err := x.Visit(startKey, endKey, func(key, row []byte) bool {

@@ -140,18 +140,18 @@ func (x *Index) loadNext() bool {
 }
 
 // save appends a segment to the file, and then lets feeds use it.
-func (x *Index) save(number uint64, drafts []draft) (err error) {
-	r := &record{number: number, lists: make([]list, len(drafts))}
+func (x *Index) save(number uint64, unsavedLists []unsavedList) (err error) {
+	r := &record{number: number, lists: make([]list, len(unsavedLists))}
 	if r.root, err = x.Ledger.Node(x.SegmentHeight, number); err != nil {
 		return err
 	}
-	for i, d := range drafts {
+	for i, d := range unsavedLists {
 		r.lists[i] = list{member: d.member, length: int64(len(d.gaps) + disk.ChecksumBytes)}
 	}
 	sealed := r.encode()
 	end := r.layOut(x.end, len(sealed))
 	b := append(binary.LittleEndian.AppendUint32(make([]byte, 0, end-x.end), uint32(len(sealed))), sealed...)
-	for i, d := range drafts {
+	for i, d := range unsavedLists {
 		b = disk.Seal(append(b, d.gaps...), len(b), r.place(r.lists[i]))
 	}
 	if err = x.open(); err == nil {

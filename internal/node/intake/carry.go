@@ -50,8 +50,8 @@ func (c *carry) note(now time.Duration, b *Batch) {
 	}
 }
 
-// markSettled fills in Settled and SettledAt, for a copy that goes to the leader of a term.
-func (c *carry) markSettled(now time.Duration, term uint64, f *Forward) {
+// fillSettled fills in Settled and SettledAt, for a copy that goes to the leader of a term.
+func (c *carry) fillSettled(now time.Duration, term uint64, f *Forward) {
 	f.Settled, f.SettledAt = nil, Point{}
 	last := &c.latest
 	if last.at.Term >= term && now < c.beforeUntil {

@@ -24,7 +24,7 @@ const (
 	maxSendBytes = 256 << 10
 )
 
-// Batch is requests that one client has sent together. The caller of Offer sets Line, Old, Writes, Requests and Owner.
+// Batch is requests that one client has sent together. The caller of Accept sets Line, Old, Writes, Requests and Owner.
 type Batch struct {
 	Forward
 	Owner Owner
@@ -41,9 +41,9 @@ type Batch struct {
 
 	line    *line
 	ids     protocol.RequestIDs // under which its line has indexed it
-	number  uint64              // rises with each that is offered
+	number  uint64              // rises with each that is accepted
 	weight  int
-	ahead   int // the weight that waited in its line when it was offered
+	ahead   int // the weight that waited in its line when it was accepted
 	offered time.Duration
 	since   time.Duration // when it began to wait or to fly
 	flying  bool
@@ -59,9 +59,9 @@ type Owner interface {
 
 // Desk holds an entry node's batches until it can tell what became of them. It is not safe for concurrent use.
 type Desk struct {
-	rootAt func(size uint64) (merkle.Hash, error)
-	lastID uint64
-	offers uint64
+	rootAt   func(size uint64) (merkle.Hash, error)
+	lastID   uint64
+	accepted uint64
 
 	lines         []*line // in the order of their first batch, so that a seed replays exactly
 	byName        map[lineName]*line
@@ -108,8 +108,8 @@ func NewDesk(firstID uint64, rootAt func(size uint64) (merkle.Hash, error)) *Des
 	return &Desk{rootAt: rootAt, lastID: firstID, byName: map[lineName]*line{}, flying: map[uint64]*Batch{}}
 }
 
-// Offer takes a batch, or reports false if its line has too much waiting.
-func (d *Desk) Offer(now time.Duration, b *Batch) bool {
+// Accept takes a batch, or reports false if its line has too much waiting.
+func (d *Desk) Accept(now time.Duration, b *Batch) bool {
 	l := d.lineOf(b)
 	free := maxHeld - d.held
 	if l.old {
@@ -123,7 +123,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	}
 	b.line, b.weight, b.ahead, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), l.waitingWeight, now, now, Busy
 	l.held, d.held, l.waitingWeight = l.held+b.weight, d.held+b.weight, l.waitingWeight+b.weight
-	b.number, d.offers = d.offers, d.offers+1
+	b.number, d.accepted = d.accepted, d.accepted+1
 	l.waiting.push(b)
 	d.waiting++
 	if b.Old {
@@ -391,7 +391,7 @@ func (d *Desk) forward(now time.Duration, old bool, room, sent int) int {
 		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
 		d.flying[b.ID], l.used = b, l.flyingWeight
 		l.flying.push(b)
-		d.carry.markSettled(now, d.term, &b.Forward)
+		d.carry.fillSettled(now, d.term, &b.Forward)
 		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()
 	}
 	return sent

@@ -48,10 +48,10 @@ func newBatch(line string, writes int) *Batch {
 	return &Batch{Forward: Forward{Line: line, Writes: writes, Requests: [][]byte{{1}}}, Owner: new(client)}
 }
 
-func (s *stage) offer(line string, writes int) *Batch {
+func (s *stage) accept(line string, writes int) *Batch {
 	s.t.Helper()
 	b := newBatch(line, writes)
-	if !s.Offer(s.now, b) {
+	if !s.Accept(s.now, b) {
 		s.t.Fatalf("the desk turns away a batch of %s", line)
 	}
 	return b
@@ -89,7 +89,7 @@ func TestAVerdictWaitsForItsVeryRootEntry(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			b := s.offer("bank1", 1)
+			b := s.accept("bank1", 1)
 			s.expect(1)
 			s.answer(b.ID, Judged, test.at)
 			s.commit(1, 3)
@@ -116,7 +116,7 @@ func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			first, second := s.offer("bank1", 1), s.offer("bank1", 2)
+			first, second := s.accept("bank1", 1), s.accept("bank1", 2)
 			s.expect(2)
 			old := first.ID
 			lose(s)
@@ -134,7 +134,7 @@ func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {
 
 func TestWhatNoLeaderHasTakenIsNotSaved(t *testing.T) {
 	s := newStage(t)
-	b := s.offer("bank1", 1)
+	b := s.accept("bank1", 1)
 	s.expect(1)
 	s.answer(b.ID, Busy, Point{})
 	s.expect(0)
@@ -145,7 +145,7 @@ func TestWhatNoLeaderHasTakenIsNotSaved(t *testing.T) {
 	s.expect(0, Busy)
 
 	s.follow("", 1)
-	s.offer("bank1", 1)
+	s.accept("bank1", 1)
 	s.now += batchTimeout
 	s.expect(0)
 	s.now += time.Millisecond
@@ -158,8 +158,8 @@ func TestWhatNoLeaderHasTakenIsNotSaved(t *testing.T) {
 func TestWhatHasNotLeftGoesWithItsClient(t *testing.T) {
 	s := newStage(t)
 	s.room = 0
-	s.offer("bank1", 1)
-	s.offer("bank1", 1).Owner.(*client).gone = true
+	s.accept("bank1", 1)
+	s.accept("bank1", 1).Owner.(*client).gone = true
 	s.expect(0)
 	s.room = 1 << 20
 	s.expect(1, Unknown)
@@ -167,16 +167,16 @@ func TestWhatHasNotLeftGoesWithItsClient(t *testing.T) {
 
 func TestAFloodWaitsInItsOwnLine(t *testing.T) {
 	s := newStage(t)
-	for s.Offer(s.now, newBatch("bank1", 64)) {
+	for s.Accept(s.now, newBatch("bank1", 64)) {
 	}
 	s.expect(leastWindow / 64)
-	s.offer("bank2", 1)
+	s.accept("bank2", 1)
 	s.expect(1)
 	s.now += maxWaitingTime + time.Millisecond
-	if s.Offer(s.now, newBatch("bank1", 1)) {
+	if s.Accept(s.now, newBatch("bank1", 1)) {
 		t.Error("a line that has stood still takes more")
 	}
-	s.offer("bank1 governing", 1)
+	s.accept("bank1 governing", 1)
 	s.expect(1)
 }
 
@@ -184,7 +184,7 @@ func TestAFloodWaitsInItsOwnLine(t *testing.T) {
 func TestOneMembersLinesLeaveRoomForTheOthers(t *testing.T) {
 	s := newStage(t)
 	fill := func(line string) (held int) {
-		for b := newBatch(line, 1000); s.Offer(s.now, b); b = newBatch(line, 1000) {
+		for b := newBatch(line, 1000); s.Accept(s.now, b); b = newBatch(line, 1000) {
 			s.expect(1)
 			s.answer(b.ID, Judged, Point{Term: 1, Size: 90})
 			held += b.Writes
@@ -203,8 +203,8 @@ func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
 	s := newStage(t)
 	s.room = 1
 	for range 3 {
-		s.offer("bank1", 1)
-		s.offer("bank2", 1)
+		s.accept("bank1", 1)
+		s.accept("bank2", 1)
 	}
 	for range 3 {
 		first := s.expect(1).Send[0].Line
@@ -217,10 +217,10 @@ func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
 func TestALateVerdictStopsTheLine(t *testing.T) {
 	s := newStage(t)
 	s.status.ChosenTrip = 160 * time.Millisecond
-	b := s.offer("bank1", minAllowance)
+	b := s.accept("bank1", minAllowance)
 	s.expect(1)
 	s.now += coldTrips*s.status.ChosenTrip + lateVerdict
-	s.offer("bank1", 1)
+	s.accept("bank1", 1)
 	s.expect(0)
 	s.answer(b.ID, Judged, Point{Term: 1, Size: 90})
 	s.expect(1)
@@ -228,7 +228,7 @@ func TestALateVerdictStopsTheLine(t *testing.T) {
 
 func TestADeskTellsWhenOnlyItsWritesGoUnanswered(t *testing.T) {
 	s := newStage(t)
-	b := s.offer("bank1", 1)
+	b := s.accept("bank1", 1)
 	s.expect(1)
 	s.now += time.Second
 	if s.expect(0); s.Unanswered() != 0 {
@@ -270,7 +270,7 @@ func TestAFalseVerdictHoldsUpNoOther(t *testing.T) {
 	for name, term := range map[string]uint64{"of this term": 1, "of a term far ahead": 1 << 40} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			misled, other := s.offer("bank1", 1), s.offer("bank2", 1)
+			misled, other := s.accept("bank1", 1), s.accept("bank2", 1)
 			s.expect(2)
 			s.answer(misled.ID, Judged, Point{Term: term, Size: 1 << 40})
 			s.answer(other.ID, Judged, Point{1, 5, merkle.Hash{5}})
@@ -294,7 +294,7 @@ func TestAtThriceTheTopRateNoBatchWaitsLong(t *testing.T) {
 		for range 2000 { // the leader judges 10,000 writes a second
 			s.now += 5 * time.Millisecond
 			for range times {
-				s.Offer(s.now, newBatch("bank1", 50))
+				s.Accept(s.now, newBatch("bank1", 50))
 			}
 			e := s.Ready(s.now, &s.status, s.room)
 			for _, b := range e.Left {

@@ -6,7 +6,7 @@
 //
 // A Batch goes through a Desk like this:
 //
-//	Offer ──▶ waiting ── Ready ──▶ flying ── Hear ──▶ judged ── commit ──▶ finished ──▶ Done
+//	Accept ─▶ waiting ── Ready ──▶ flying ── Hear ──▶ judged ── commit ──▶ finished ──▶ Done
 //	             ▲                    │                  │
 //	             └────────────────────┴──────────────────┘  sent again
 //

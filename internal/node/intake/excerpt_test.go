@@ -137,7 +137,7 @@ func TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt(t *testing.T) {
 
 func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 	s := newStage(t)
-	passed, named, unjudged := s.offer("bank1", 1), s.offer("bank1", 1), s.offer("bank1", 1)
+	passed, named, unjudged := s.accept("bank1", 1), s.accept("bank1", 1), s.accept("bank1", 1)
 	s.expect(3)
 	at := Point{1, 9, merkle.Hash{9}}
 	s.answer(passed.ID, Judged, at)

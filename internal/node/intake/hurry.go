@@ -55,7 +55,7 @@ func (d *Desk) hurry(now time.Duration, old *line, b, next *Batch) {
 	}
 }
 
-// remove reports false if a batch is not in a list that is in the order of offers.
+// remove reports false if a batch is not in a list that is in the order of arrival.
 func (f *fifo) remove(b *Batch) bool {
 	if f.empty() {
 		return false

@@ -44,7 +44,7 @@ type line struct {
 	used                        int  // of that window, when a batch last left
 	waiting, flying             fifo // flying also has those that have landed behind one that has not
 	waitingWeight, flyingWeight int
-	held                        int                           // from Offer to Done
+	held                        int                           // from Accept to Done
 	byRequest                   map[protocol.RequestID]*Batch // the old ones among those
 	pausedUntil                 time.Duration
 }
@@ -140,7 +140,7 @@ func (f *fifo) sortLast() {
 	}
 }
 
-// putBack returns a batch to its place in the order of offers, since a request that overtook one that it follows would be cut short.
+// putBack returns a batch to its place in the order of arrival, since a request that overtook one that it follows would be cut short.
 func (f *fifo) putBack(b *Batch) {
 	if f.head == 0 {
 		f.head = len(f.slots) + 1 // so that a run of these moves the rest seldom

@@ -4,7 +4,7 @@ import "testing"
 
 func TestABatchBehindAFullLinkIsSoonGivenBack(t *testing.T) {
 	s := newStage(t)
-	b := s.offer("bank1", 1)
+	b := s.accept("bank1", 1)
 	if e := s.Ready(s.now+crowdedTimeout, &s.status, 0); len(e.Finished)+len(e.Send) > 0 {
 		t.Fatalf("too soon: %+v", e)
 	}

@@ -9,11 +9,11 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-func (s *stage) offerOld(line string, batches int) {
+func (s *stage) acceptOld(line string, batches int) {
 	s.t.Helper()
 	for range batches {
 		b := newBatch(line, 1024)
-		if b.Old = true; !s.Offer(s.now, b) {
+		if b.Old = true; !s.Accept(s.now, b) {
 			s.t.Fatalf("the desk turns away an old batch of %s", line)
 		}
 	}
@@ -21,15 +21,15 @@ func (s *stage) offerOld(line string, batches int) {
 
 func TestANewWritePassesItsMembersOldOnes(t *testing.T) {
 	s := newStage(t)
-	s.offerOld("bank1", 12)
-	s.offer("bank1", 1)
+	s.acceptOld("bank1", 12)
+	s.accept("bank1", 1)
 	if s.room = 1; s.expect(1).Send[0].Old {
 		t.Fatal("on a narrow link the old writes go first")
 	}
 	s.room = 1 << 20
 	s.expect(maxOldWindow(0) / 1024)
 	s.now += time.Second
-	s.offer("bank1", 1)
+	s.accept("bank1", 1)
 	s.expect(1)
 }
 
@@ -43,15 +43,15 @@ func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 		}
 	}
 	first := maxOldWindow(s.status.ChosenTrip)/1024 + 1
-	s.offerOld("bank1", first)
-	s.offer("bank1", 1)
+	s.acceptOld("bank1", first)
+	s.accept("bank1", 1)
 	judge(time.Second, s.expect(first+1).Send) // new writes are as late, as on a cold link
-	s.offer("bank1", 1)
+	s.accept("bank1", 1)
 	judge(s.status.ChosenTrip, s.expect(1).Send)
-	s.offerOld("bank1", first)
+	s.acceptOld("bank1", first)
 	judge(2*s.status.ChosenTrip+lateOldVerdict, s.expect(first).Send)
 	s.status.ChosenTrip -= 10 * time.Millisecond // which must not narrow it further
-	s.offerOld("bank1", first)
+	s.acceptOld("bank1", first)
 	judge(s.status.ChosenTrip, s.expect(first / 2).Send[:1])
 	s.expect(3)
 }
@@ -59,22 +59,22 @@ func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 func TestOldRequestsBecomeNewOnceANewOneFollowsThem(t *testing.T) {
 	s := newStage(t)
 	var last protocol.RequestIDs
-	offer := func(old bool) {
+	accept := func(old bool) {
 		request := entry.Request{Member: "bank1", Bodies: [][]byte{{1}}}
 		b := newBatch("bank1", 1024)
 		if b.Old, b.Requests = old, [][]byte{request.Append(nil)}; last != nil {
 			b.After = []protocol.RequestIDs{last}
 		}
 		last = protocol.RequestIDs{protocol.IDOf(&request.Signature, last)}
-		s.Offer(s.now, b)
+		s.Accept(s.now, b)
 	}
 	ahead := maxOldWindow(0)/1024 - 1
-	s.offerOld("bank1", ahead)
-	offer(true)
-	s.offerOld("bank1", 1)
-	offer(true)
+	s.acceptOld("bank1", ahead)
+	accept(true)
+	s.acceptOld("bank1", 1)
+	accept(true)
 	atLeader := s.expect(ahead + 1).Send[ahead].ID
-	offer(false)
+	accept(false)
 	m, err := Decode((&Message{Forwards: s.expect(2).Send}).Append(nil))
 	if err != nil || m.Forwards[0].Old || !slices.Equal(m.Forwards[0].Hurries, []uint64{atLeader}) || m.Forwards[1].Hurries != nil {
 		t.Errorf("the leader gets %+v (error: %v)", m, err)

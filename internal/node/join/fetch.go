@@ -60,9 +60,9 @@ func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool)
 	f := &fetch{Node: n, folder: folder, givenUp: map[uint64]int{}, soundOnly: soundOnly, storedRests: map[snapshot.Name]time.Time{}}
 	for {
 		n.snapshot.begin(PhaseWaiting, 0, nil)
-		o, root := f.earlierOffer()
+		o, root := f.earlierPreface()
 		if o == nil {
-			o, root = f.findOffer(ctx)
+			o, root = f.findPreface(ctx)
 		}
 		if o == nil && f.fromBucket(ctx) {
 			return nil
@@ -126,7 +126,7 @@ type part struct {
 	digest   merkle.Hash
 }
 
-func (f *fetch) download(ctx context.Context, o *offer, root *entry.Root) error {
+func (f *fetch) download(ctx context.Context, o *preface, root *entry.Root) error {
 	into, err := state.NewImport(f.folder.Incoming(), o.base.End(), root, o.ranges)
 	if errors.Is(err, state.ErrBadSnapshot) {
 		f.ban(o.source, err)
@@ -135,7 +135,7 @@ func (f *fetch) download(ctx context.Context, o *offer, root *entry.Root) error 
 		return err
 	}
 	defer into.Close()
-	if err := f.keepOffer(o); err != nil {
+	if err := f.keepPreface(o); err != nil {
 		return err
 	}
 	ctx, failed := context.WithCancelCause(ctx)

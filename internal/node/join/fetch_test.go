@@ -57,12 +57,12 @@ func TestJoinAsksForASnapshotPoint(t *testing.T) {
 func TestBadSnapshotIsRejectedAndAnotherSourceFinishes(t *testing.T) {
 	source, snapshot := newSource(t, 1)
 	foreign, foreignSize := newSource(t, 2)
-	offerOf := func(h *host, size uint64) func(*offer) {
+	prefaceOf := func(h *host, size uint64) func(*preface) {
 		s := &session{Node: h.Node}
 		defer s.unpin()
-		other, err := s.offer(size)
+		other, err := s.preface(size)
 		must(t, err)
-		return func(o *offer) { *o = *other }
+		return func(o *preface) { *o = *other }
 	}
 	earlier := snapshot
 	snapshot = source.commit(30, 10, true)
@@ -83,17 +83,17 @@ func TestBadSnapshotIsRejectedAndAnotherSourceFinishes(t *testing.T) {
 			return slices.Insert(rows, 1, state.Row{Key: append(slices.Clone(rows[0].Key), 0), Value: rows[0].Value})
 		}},
 		"rows of another position": {rows: earlierRows},
-		"another position":         {offer: offerOf(source, earlier)},
-		"another ledger":           {offer: offerOf(foreign, snapshot)},
-		"a changed edge":           {offer: func(o *offer) { o.base.Edge[0][0]++ }},
-		"a changed root entry": {offer: func(o *offer) {
+		"another position":         {preface: prefaceOf(source, earlier)},
+		"another ledger":           {preface: prefaceOf(foreign, snapshot)},
+		"a changed edge":           {preface: func(o *preface) { o.base.Edge[0][0]++ }},
+		"a changed root entry": {preface: func(o *preface) {
 			last := &o.base.Entries[len(o.base.Entries)-1]
 			root, _ := entry.ParseRoot(*last)
 			root.State[0]++
 			*last = root.Entry()
 		}},
-		"too few signers":    {offer: func(o *offer) { o.certificate = source.people.Certify(o.certificate.Checkpoint, "n1", "n2") }},
-		"a gap in ranges":    {offer: func(o *offer) { o.ranges = o.ranges[1:] }},
+		"too few signers":    {preface: func(o *preface) { o.certificate = source.people.Certify(o.certificate.Checkpoint, "n1", "n2") }},
+		"a gap in ranges":    {preface: func(o *preface) { o.ranges = o.ranges[1:] }},
 		"a source that dies": {send: func(b []byte) ([]byte, bool) { return b[:len(b)/2], true }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -132,7 +132,7 @@ func newSource(t testing.TB, seed uint64) (h *host, snapshot uint64) {
 
 // quirks is how a source departs from Serve. Each may be nil.
 type quirks struct {
-	offer   func(o *offer)
+	preface func(o *preface)
 	rows    func(rows []state.Row) []state.Row
 	history func(h history)
 	send    func(b []byte) (sent []byte, dies bool) // for the rows
@@ -197,8 +197,8 @@ func (k quirks) answer(s *session, q request) (alive bool) {
 		return err == nil
 	}
 	switch q.kind {
-	case askOffer:
-		o, err := s.offer(q.size)
+	case askPreface:
+		o, err := s.preface(q.size)
 		if err != nil {
 			break
 		}
@@ -206,8 +206,8 @@ func (k quirks) answer(s *session, q request) (alive bool) {
 		for i := range len(cuts) - 1 {
 			o.ranges = append(o.ranges, state.KeyRange{Start: []byte(cuts[i]), End: []byte(cuts[i+1]), Bytes: 1000})
 		}
-		if k.offer != nil {
-			k.offer(o)
+		if k.preface != nil {
+			k.preface(o)
 		}
 		return reply(o.append)
 	case askRows:

@@ -113,7 +113,7 @@ func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 			if !n.Bucket.Wants(jobs[job]) {
 				return false, nil
 			}
-			spans, err := n.offeredBy(l, jobs[job])
+			spans, err := n.claimedBy(l, jobs[job])
 			return len(spans) > 0, err
 		},
 		func(l *link, job int) error { return n.fillChunk(ctx, l, jobs[job]) },
@@ -161,7 +161,7 @@ func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error 
 		return err
 	}
 	for _ = n.reclaim(ctx, chunk); ; { // If that fails, the source has the same.
-		spans, err := n.offeredBy(l, chunk)
+		spans, err := n.claimedBy(l, chunk)
 		if len(spans) == 0 {
 			return err
 		}

@@ -139,7 +139,7 @@ func FuzzReplies(f *testing.F) {
 	source, snapshot := newSource(f, 1)
 	s := &session{Node: source.Node}
 	defer s.unpin()
-	good, err := s.offer(snapshot)
+	good, err := s.preface(snapshot)
 	must(f, err)
 	stretch, err := s.extract(request{size: snapshot, span: ledger.Span{First: 8, End: 16}})
 	must(f, err)
@@ -147,7 +147,7 @@ func FuzzReplies(f *testing.F) {
 	f.Add(stretch.append(nil))
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		r := entry.NewReader(reply)
-		if o := readOffer(&r); r.Finish("offer") == nil {
+		if o := readPreface(&r); r.Finish("offer") == nil {
 			if _, err := source.verify(o, snapshot); err == nil && !slices.EqualFunc(o.base.Entries, good.base.Entries, bytes.Equal) {
 				t.Fatal("a false offer passed")
 			}

@@ -42,12 +42,12 @@ type giveWay struct {
 	judgedAt     time.Time
 	sent         int // since then
 
-	own   plateau.Plateau // how much of the round trip, over the least, has proved to be no queue
-	trial trial
+	own      plateau.Plateau // how much of the round trip, over the least, has proved to be no queue
+	slowdown slowdown
 }
 
-// A trial lasts from a cut until the rate has come back, or the cuts have shortened the round trip.
-type trial struct {
+// A slowdown lasts from a cut until the rate has come back, or the cuts have shortened the round trip.
+type slowdown struct {
 	began        time.Time
 	rate, growth float64 // before it; the rate is 0 if there is none
 	delays       plateau.Finder
@@ -69,8 +69,8 @@ func (g *giveWay) await(ctx context.Context, bytes int) (int, error) {
 			g.own = plateau.Plateau{}
 		}
 		queued := present-least > g.own.Most+allowed
-		if queued && g.trial.rate == 0 {
-			g.trial = trial{began: now, rate: g.rate, growth: g.growth}
+		if queued && g.slowdown.rate == 0 {
+			g.slowdown = slowdown{began: now, rate: g.rate, growth: g.growth}
 		}
 		g.judge(float64(g.sent)/elapsed.Seconds(), queued)
 		g.judgedAt, g.sent = now, 0
@@ -94,18 +94,18 @@ func (g *giveWay) judge(used float64, queued bool) {
 	}
 }
 
-// try undoes the cuts of a trial once the round trip has stayed put though they have halved the rate.
+// try undoes the cuts of a slowdown once the round trip has stayed put though they have halved the rate.
 func (g *giveWay) try(now time.Time, present, least time.Duration) {
-	t := &g.trial
+	t := &g.slowdown
 	if t.rate == 0 {
 		return
 	}
 	level, found := t.delays.Add(now.Sub(t.began), least, present-least)
 	switch {
 	case g.rate >= t.rate && g.rate > leastRate, found && level.Least <= g.own.Least+allowedQueue:
-		*t = trial{}
+		*t = slowdown{}
 	case found && g.rate <= max(t.rate/2, leastRate):
 		g.own, g.rate, g.growth = level, t.rate, t.growth
-		*t = trial{}
+		*t = slowdown{}
 	}
 }

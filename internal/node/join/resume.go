@@ -13,38 +13,38 @@ import (
 // earlierRun stands for the source of what was received before this call of Fetch. It is no node's name.
 const earlierRun = "(an earlier run)"
 
-// offerPath names the file that holds the offer whose rows are being received. It stays with them once they are installed.
-func offerPath(store state.Config) string { return store.FS.PathJoin(store.Dir, datadir.OfferFile) }
+// prefacePath names the file that holds the preface whose rows are being received. It stays with them once they are installed.
+func prefacePath(store state.Config) string { return store.FS.PathJoin(store.Dir, datadir.OfferFile) }
 
-func (f *fetch) keepOffer(o *offer) error {
-	return disk.ReplaceFile(f.folder.FS, offerPath(f.folder.Incoming()), disk.Seal(o.append(nil), 0, 0))
+func (f *fetch) keepPreface(o *preface) error {
+	return disk.ReplaceFile(f.folder.FS, prefacePath(f.folder.Incoming()), disk.Seal(o.append(nil), 0, 0))
 }
 
-// keptOffer returns nil if there is none that is intact.
-func keptOffer(store state.Config) *offer {
-	sealed, _ := disk.ReadFile(store.FS, offerPath(store))
+// keptPreface returns nil if there is none that is intact.
+func keptPreface(store state.Config) *preface {
+	sealed, _ := disk.ReadFile(store.FS, prefacePath(store))
 	body, _ := disk.Unseal(sealed, 0)
 	r := entry.NewReader(body)
-	if o := readOffer(&r); r.Finish("offer") == nil {
+	if o := readPreface(&r); r.Finish("preface") == nil {
 		o.source = earlierRun
 		return o
 	}
 	return nil
 }
 
-// installedOffer returns the offer from which the node's state came, or nil. Until the next commit, it is the node's only
+// installedPreface returns the preface from which the node's state came, or nil. Until the next commit, it is the node's only
 // proof of that state.
-func (n *Node) installedOffer() *offer {
+func (n *Node) installedPreface() *preface {
 	if n.Folder.FS == nil {
 		return nil
 	}
-	return keptOffer(n.Folder.State())
+	return keptPreface(n.Folder.State())
 }
 
-// earlierOffer returns the offer of a download that was cut short, however old, if it is still ahead of this node.
+// earlierPreface returns the preface of a download that was cut short, however old, if it is still ahead of this node.
 // Should the sources have dropped that snapshot, the download finds out.
-func (f *fetch) earlierOffer() (*offer, *entry.Root) {
-	o := keptOffer(f.folder.Incoming())
+func (f *fetch) earlierPreface() (*preface, *entry.Root) {
+	o := keptPreface(f.folder.Incoming())
 	if o == nil || o.base.End() <= f.stateSize() {
 		return nil, nil
 	}
@@ -61,7 +61,7 @@ func (n *Node) DropOutdated(folder datadir.Config) {
 	if _, err := folder.FS.Stat(folder.Incoming().Dir); errors.Is(err, os.ErrNotExist) {
 		return
 	}
-	if o := keptOffer(folder.Incoming()); o == nil || o.base.End() <= n.stateSize() {
+	if o := keptPreface(folder.Incoming()); o == nil || o.base.End() <= n.stateSize() {
 		_ = datadir.DiscardIncoming(folder) // It only takes up room, and the next call tries again.
 	}
 }

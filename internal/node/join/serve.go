@@ -137,8 +137,8 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 			old = s.OldState.Size()
 		}
 		return func(b []byte) []byte { return entry.AppendUint(b, old) }, nil
-	case askOffer:
-		o, err := s.offer(q.size)
+	case askPreface:
+		o, err := s.preface(q.size)
 		return o.append, err
 	case askRows:
 		return func(b []byte) []byte { return b }, s.pin(q.size)
@@ -156,11 +156,11 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 	return nil, fmt.Errorf("request %d is unknown to this release", q.kind)
 }
 
-func (s *session) offer(size uint64) (*offer, error) {
+func (s *session) preface(size uint64) (*preface, error) {
 	if err := s.pin(size); err != nil {
 		return nil, err
 	}
-	if o := s.installedOffer(); o != nil && o.base.End() == size {
+	if o := s.installedPreface(); o != nil && o.base.End() == size {
 		return o, nil
 	}
 	lineage, certificate, err := s.Lineage()
@@ -170,7 +170,7 @@ func (s *session) offer(size uint64) (*offer, error) {
 	if certificate == nil || certificate.Size < size {
 		return nil, fmt.Errorf("this node has no certificate for size %d yet", size)
 	}
-	o := &offer{links: lineage.Links, certificate: certificate}
+	o := &preface{links: lineage.Links, certificate: certificate}
 	if o.base, err = s.Ledger.Base(size); err != nil {
 		return nil, err
 	}

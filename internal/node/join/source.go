@@ -23,8 +23,8 @@ func (n *Node) knownRoot(most uint64) (size uint64, root merkle.Hash, err error)
 	return 0, root, nil
 }
 
-// offeredBy returns what a source says that it holds of the holes within a chunk, as far as the node can check it.
-func (n *Node) offeredBy(l *link, chunk ledger.Span) ([]copies.Span, error) {
+// claimedBy returns what a source says that it holds of the holes within a chunk, as far as the node can check it.
+func (n *Node) claimedBy(l *link, chunk ledger.Span) ([]copies.Span, error) {
 	if l.holding == nil {
 		h, err := ask(l, request{kind: askHolding}, readHolding)
 		if err == nil {

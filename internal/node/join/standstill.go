@@ -73,9 +73,9 @@ func (f *fetch) watchStandstill(ctx context.Context, found chan<- []candidate) {
 	}
 }
 
-// lastResort returns the offer of the candidate that has been given up least often, or nil. Of those it takes the
+// lastResort returns the preface of the candidate that has been given up least often, or nil. Of those it takes the
 // newest, since the others can replay their way to it.
-func (f *fetch) lastResort(ctx context.Context, candidates []candidate) (*offer, *entry.Root) {
+func (f *fetch) lastResort(ctx context.Context, candidates []candidate) (*preface, *entry.Root) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(f.givenUp[a.size], f.givenUp[b.size]), cmp.Compare(b.size, a.size))
 	})
@@ -87,7 +87,7 @@ func (f *fetch) lastResort(ctx context.Context, candidates []candidate) (*offer,
 		if err != nil {
 			continue
 		}
-		o, root, err := f.askOfferAt(l, c.size)
+		o, root, err := f.askPrefaceAt(l, c.size)
 		if l.close(); err == nil {
 			return o, root
 		}

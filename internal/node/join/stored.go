@@ -131,7 +131,7 @@ func (f *fetch) installStored(ctx context.Context, stored snapshot.Stored) error
 		return err
 	}
 	root, err := f.rootEntryBefore(stored.Size)
-	if err == nil && keptOffer(f.folder.Incoming()) != nil { // It would pass for the proof of this state.
+	if err == nil && keptPreface(f.folder.Incoming()) != nil { // It would pass for the proof of this state.
 		err = datadir.DiscardIncoming(f.folder)
 	}
 	if err != nil {

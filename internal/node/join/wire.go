@@ -24,7 +24,7 @@ type requestKind byte
 const (
 	askList    requestKind = 1 + iota // the source's commit, and the sizes of its snapshots
 	askPoint                          // the same, and have the leader mark a snapshot point
-	askOffer                          // an offer of the snapshot of a size
+	askPreface                        // a preface of the snapshot of a size
 	askRows                           // a key range of that snapshot
 	askDigest                         // the digest of such a range
 	askHistory                        // a span's first entries, proved against at most a size
@@ -89,8 +89,8 @@ func readListing(r *entry.Reader) listing {
 	return l
 }
 
-// offer is all of a snapshot but its rows, with the proof that its root entry is committed.
-type offer struct {
+// preface is all of a snapshot but its rows, with the proof that its root entry is committed.
+type preface struct {
 	base        *ledger.Stretch // it ends with the root entry
 	links       []entry.Link
 	certificate *entry.Certificate
@@ -100,7 +100,7 @@ type offer struct {
 	source string // who made it; not sent
 }
 
-func (o *offer) append(b []byte) []byte {
+func (o *preface) append(b []byte) []byte {
 	b = entry.AppendUint(o.base.Append(b), uint64(len(o.links)))
 	for _, link := range o.links {
 		b = entry.AppendBytes(b, encodeLink(link))
@@ -127,8 +127,8 @@ func parseLink(b []byte) (entry.Link, error) {
 	return entry.ParseHandover(b)
 }
 
-func readOffer(r *entry.Reader) *offer {
-	o := &offer{base: ledger.ReadStretch(r)}
+func readPreface(r *entry.Reader) *preface {
+	o := &preface{base: ledger.ReadStretch(r)}
 	for i := r.Count(maxLinks); i > 0 && r.Err() == nil; i-- {
 		link, err := parseLink(r.Bytes(entry.MaxSize))
 		if err != nil {

@@ -44,8 +44,8 @@ type archive struct {
 	handles  handles
 	remotes  remotes
 
-	naming    sync.Mutex    // held while a file gets or loses its name
-	draftName func() uint64 // under naming
+	naming      sync.Mutex    // held while a file gets or loses its name
+	unnamedName func() uint64 // under naming
 
 	bundles   [cachedBundles]atomic.Pointer[pack.Bundle]
 	pages     [cachedPages]atomic.Pointer[cachedPage] // by page
@@ -57,7 +57,7 @@ func newArchive(fs vfs.FS, dir string, options Options) *archive {
 		Layout:        pack.Layout{BundleHeight: options.BundleHeight, PageHeight: options.PageHeight},
 		segmentHeight: options.SegmentHeight, readAhead: min(archivePieceBytes, options.LogBytes), fs: fs, dir: dir, log: options.Log,
 		outline: outline{height: options.SegmentHeight, high: pack.Hashes{}, low: map[uint64]pack.Hashes{}},
-		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, drafting: map[string]bool{}},
+		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, writing: map[string]bool{}},
 		remotes: remotes{path: fs.PathJoin(fs.PathDir(dir), remoteName), packs: map[uint64]*remotePack{}},
 		handles: handles{fs: fs, open: map[*file]*handle{}},
 	}

@@ -42,7 +42,7 @@ func (l *Ledger) returnToAwaited() error {
 	old, _ := parseBase(data) // Without it the node goes on from the snapshot.
 	present := l.bases.last
 	// Release 0.2.0 writes without removing the file.
-	if old == nil || present == nil || present.marks.stamp != (platform.Stamp{}) && present.marks.stamp != old.marks.stamp {
+	if old == nil || present == nil || present.hardState.stamp != (platform.Stamp{}) && present.hardState.stamp != old.hardState.stamp {
 		return nil
 	}
 	if fits, err := logFits(l.log.fs, l.log.dir, l.options, old); !fits || err != nil {

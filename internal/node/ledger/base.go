@@ -19,7 +19,7 @@ type base struct {
 	generation  uint64 // counts saves
 	replayFrom  uint64 // the first frame that is still needed
 	synced      uint64 // the last frame that was synced when the base was saved
-	marks       marks
+	hardState   hardState
 	certificate *entry.Certificate
 	stretch     *Stretch
 	holes       []Span
@@ -28,7 +28,7 @@ type base struct {
 
 // tip is that of a log with no frame past the base.
 func (b *base) tip() tip {
-	return tip{sequence: b.replayFrom - 1, size: b.stretch.End(), marks: b.marks, certificate: b.certificate}
+	return tip{sequence: b.replayFrom - 1, size: b.stretch.End(), hardState: b.hardState, certificate: b.certificate}
 }
 
 const (
@@ -40,7 +40,7 @@ const (
 func (b *base) encode() []byte {
 	data := append(make([]byte, 0, 8192), b.format, 0, 0, 0, 0)
 	data = entry.AppendUint(entry.AppendUint(entry.AppendUint(data, b.generation), b.replayFrom), b.synced)
-	data = b.stretch.Append(appendOptional(b.marks.append(data), b.certificate))
+	data = b.stretch.Append(appendOptional(b.hardState.append(data), b.certificate))
 	data = entry.AppendUint(data, uint64(len(b.holes)))
 	for _, hole := range b.holes {
 		data = entry.AppendUint(entry.AppendUint(data, hole.First), hole.End)
@@ -67,7 +67,7 @@ func parseBase(data []byte) (*base, error) {
 	r := entry.NewReader(data[baseHeaderBytes:])
 	b := &base{
 		format: data[0], generation: r.Uint(), replayFrom: r.Uint(), synced: r.Uint(),
-		marks: readMarks(&r), certificate: readOptional(&r), stretch: ReadStretch(&r),
+		hardState: readHardState(&r), certificate: readOptional(&r), stretch: ReadStretch(&r),
 	}
 	for range r.Count(math.MaxInt32) {
 		b.holes = append(b.holes, Span{First: r.Uint(), End: r.Uint()})

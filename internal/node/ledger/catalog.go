@@ -61,7 +61,7 @@ type catalog struct {
 	named     map[string]*file
 	bySegment map[uint64][]*file // packs first, and the longest first; a list is replaced, never changed
 	untidy    map[uint64]bool    // the segments with any file but one sound and full pack
-	drafting  map[string]bool    // the names of the drafts that are being written, which are not listed
+	writing   map[string]bool    // the names of the unnamed packs that are being written, which are not listed
 	short     int                // how many packs are not full
 	counting  bool               // the holes follow from the files; until then they are the base's
 }
@@ -72,10 +72,10 @@ func (c *catalog) list(segment uint64) []*file {
 	return c.bySegment[segment]
 }
 
-func (c *catalog) find(name string) (f *file, drafting bool) {
+func (c *catalog) find(name string) (f *file, writing bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.named[name], c.drafting[name]
+	return c.named[name], c.writing[name]
 }
 
 func (c *catalog) names() []string {
@@ -98,11 +98,11 @@ func (c *catalog) untidySegments() []uint64 {
 	return slices.SortedFunc(maps.Keys(c.untidy), func(x, y uint64) int { return cmp.Compare(y, x) })
 }
 
-func (c *catalog) setDrafting(name string, drafting bool) {
+func (c *catalog) setWriting(name string, writing bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if delete(c.drafting, name); drafting {
-		c.drafting[name] = true
+	if delete(c.writing, name); writing {
+		c.writing[name] = true
 	}
 }
 

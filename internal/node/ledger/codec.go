@@ -55,12 +55,12 @@ func readOptional(r *entry.Reader) *entry.Certificate {
 	return r.Certificate()
 }
 
-func (m marks) append(b []byte) []byte {
+func (m hardState) append(b []byte) []byte {
 	b = entry.AppendBytes(entry.AppendUint(b, m.term), m.votedFor)
 	return entry.AppendBool(entry.AppendUint(entry.AppendUint(b, m.stamp.Start), m.stamp.Sync), m.damaged)
 }
 
-func readMarks(r *entry.Reader) (m marks) {
+func readHardState(r *entry.Reader) (m hardState) {
 	m.term, m.votedFor = r.Uint(), string(r.Bytes(entry.MaxNameLength))
 	m.stamp.Start, m.stamp.Sync, m.damaged = r.Uint(), r.Uint(), r.Bool()
 	return m

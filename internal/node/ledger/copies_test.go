@@ -106,14 +106,14 @@ func TestAnOldCopyOfTheArchiveCostsNoLaterEntry(t *testing.T) {
 		for _, running := range []bool{false, true} {
 			d := newDriver(t, 1, vfs.NewMem(), Tiny())
 			d.grow(size)
-			must(t, d.draftBefore(d.Size()))
-			drafted := d.backup()
+			must(t, d.packBefore(d.Size()))
+			packedUntil := d.backup()
 			d.reopen()
 			old := d.backup()
 			if d.grow(200); !running {
 				must(t, d.Close())
 			}
-			d.put(drafted)
+			d.put(packedUntil)
 			if d.put(old); !running {
 				d.open()
 			}

@@ -176,7 +176,7 @@ func TestBug28TornWriteDoesNotBlockTheStart(t *testing.T) {
 	d.cut()
 	_, err := d.log.write(d.batches) // without the upkeep that Write might do
 	must(t, err)
-	place := d.log.frames[len(d.log.frames)-1].place
+	place := d.log.frames[len(d.log.frames)-1].run
 	path := folder + "/" + place.file.name
 	for cut := range place.length {
 		fs := memory.CrashClone(vfs.CrashCloneCfg{})

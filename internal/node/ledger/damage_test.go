@@ -120,9 +120,9 @@ func TestDamageToAnyFile(t *testing.T) {
 func TestOnlyTheLastFrameIsTakenForTorn(t *testing.T) {
 	d, memory := crashedWithTail(t)
 	for i, f := range d.log.frames {
-		fs, file := memory.CrashClone(vfs.CrashCloneCfg{}), folder+"/"+f.place.file.name
+		fs, file := memory.CrashClone(vfs.CrashCloneCfg{}), folder+"/"+f.run.file.name
 		data := contents(t, fs)[file]
-		data[f.place.offset+20] ^= 1
+		data[f.run.offset+20] ^= 1
 		must(t, disk.ReplaceFile(fs, file, data))
 		for range 2 { // The mark outlasts a restart.
 			l, err := Open(fs, folder, Tiny())
@@ -246,10 +246,10 @@ func TestHistoryIsReclaimedAfterTheLossOfBothBases(t *testing.T) {
 	d.synced = source.synced
 	d.open()
 	// Older history can be checked only once the tree to its right is known, so the gap comes first.
-	gap, err := source.Extract(Span{96, base.First}, math.MaxInt)
+	rift, err := source.Extract(Span{96, base.First}, math.MaxInt)
 	must(t, err)
-	proof, err := merkle.ProveConsistency(source, gap.End(), d.Size())
-	must(t, errors.Join(err, d.Fill(gap, d.Size(), proof)))
+	proof, err := merkle.ProveConsistency(source, rift.End(), d.Size())
+	must(t, errors.Join(err, d.Fill(rift, d.Size(), proof)))
 	if d.mendAlone(); !d.Damaged() || !d.Whole() {
 		t.Fatalf("damaged is %t, and the holes are %v", d.Damaged(), d.Missing())
 	}

@@ -105,7 +105,7 @@ func (a *archive) migrate(b *base, ledgerDir string, files []*file) error {
 	return err
 }
 
-// migrateRemnant turns a remnant into drafts. One that is damaged stays as it is.
+// migrateRemnant turns a remnant into unnamed packs. One that is damaged stays as it is.
 func (a *archive) migrateRemnant(path string) error {
 	sealed, err := disk.ReadFile(a.fs, path)
 	if err != nil && !disk.Unreadable(err) {
@@ -258,8 +258,8 @@ func (o *oldForm) scan(r *reader, f *file) (*findings, error) {
 	}
 	// A record that is lost has left its root in the index, and the proofs of its neighbours need that.
 	for _, index := range r.frozen(f.span, true) {
-		for _, gap := range without([]Span{f.span}, found.spans) {
-			for s := range pack.Cover(gap.First, gap.End) {
+		for _, lacking := range without([]Span{f.span}, found.spans) {
+			for s := range pack.Cover(lacking.First, lacking.End) {
 				if hash, err := r.oldNode(index, s); err == nil {
 					found.hashes[s] = hash
 				}

@@ -42,7 +42,7 @@ func TestFrameWhoseSyncFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	d := newDriver(t, 1, memory, Tiny())
 	d.add(1)
 	must(t, d.write())
-	place := d.log.frames[len(d.log.frames)-1].place
+	place := d.log.frames[len(d.log.frames)-1].run
 	frame := make([]byte, place.length)
 	_, err := place.file.ReadAt(frame, place.offset)
 	must(t, err)
@@ -53,7 +53,7 @@ func TestFrameWhoseSyncFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	d.open()
 	d.add(1)
 	must(t, d.write())
-	if place = d.log.frames[0].place; !onDisk {
+	if place = d.log.frames[0].run; !onDisk {
 		must(t, disk.Overwrite(place.file, make([]byte, place.length), place.offset))
 	}
 	must(t, d.closeFiles())
@@ -106,7 +106,7 @@ func TestFailedSyncsAndRestartsLoseNothing(t *testing.T) {
 			for range d.random.IntN(60) {
 				must(t, d.step())
 			}
-			fs.Refuse = ofKind([]string{"", ".base", "1.base", "2.base", ".log", draftSuffix, rootsName + ".new"}[d.random.IntN(7)])
+			fs.Refuse = ofKind([]string{"", ".base", "1.base", "2.base", ".log", unnamedSuffix, rootsName + ".new"}[d.random.IntN(7)])
 			for range d.random.IntN(60) {
 				if d.step() != nil {
 					break
@@ -155,7 +155,7 @@ func joined(t *testing.T) (d, peer *driver, fs *disktest.PageCache) {
 
 func TestHistoryWhoseSyncFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	d, peer, fs := joined(t)
-	fs.Refuse = ofKind(draftSuffix)
+	fs.Refuse = ofKind(unnamedSuffix)
 	if d.fillPiece(peer, d.Missing()[0]) == nil {
 		t.Fatal("history was stored on a disk that refuses it")
 	}

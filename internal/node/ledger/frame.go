@@ -13,16 +13,16 @@ import (
 type frame struct {
 	sequence    uint64
 	previous    uint64
-	marks       marks
+	hardState   hardState
 	certificate *entry.Certificate // nil if the chain before it has the newest
 	first       uint64
 	entries     [][]byte
 
-	place extent
+	run blockRun
 }
 
-// extent is a run of blocks in a log file.
-type extent struct {
+// blockRun is a run of blocks in a log file.
+type blockRun struct {
 	file           *logFile
 	offset, length int64
 }
@@ -30,7 +30,7 @@ type extent struct {
 func (f *frame) end() uint64 { return f.first + uint64(len(f.entries)) }
 
 func (f *frame) appendPayload(b []byte) []byte {
-	b = appendOptional(f.marks.append(entry.AppendUint(b, f.previous)), f.certificate)
+	b = appendOptional(f.hardState.append(entry.AppendUint(b, f.previous)), f.certificate)
 	return appendEntries(entry.AppendUint(b, f.first), f.entries)
 }
 
@@ -52,7 +52,7 @@ func (f *frame) isIn(blocks []byte, blockBytes int) bool {
 func parseFrame(sequence uint64, payload []byte) (*frame, error) {
 	r := entry.NewReader(payload)
 	f := &frame{
-		sequence: sequence, previous: r.Below(sequence), marks: readMarks(&r), certificate: readOptional(&r),
+		sequence: sequence, previous: r.Below(sequence), hardState: readHardState(&r), certificate: readOptional(&r),
 		first: r.Uint(), entries: readEntries(&r),
 	}
 	r.Rest()

@@ -15,10 +15,10 @@ const (
 	segmentsPerInspection = 256
 	// namesPerInspection bounds the cost of listing the folder, which a larger archive does less often.
 	namesPerInspection = 2048
-	// A draft is published after so many inspections, even if the log has room for more. One does not count if the
-	// draft has grown by a busyShare of a log file, since that file will soon be freed.
-	draftInspections = 4
-	busyShare        = 16
+	// An unnamed pack is published after so many inspections, even if the log has room for more. One does not count if the
+	// unnamed pack has grown by a busyShare of a log file, since that file will soon be freed.
+	unnamedInspections = 4
+	busyShare          = 16
 )
 
 // inspector is what one inspection leaves to the next.
@@ -79,18 +79,18 @@ func (l *Ledger) inspectVitals() error {
 }
 
 // settle saves a base if there are new holes, which closes those that memory can fill. A node that forgot
-// the others in a crash would count as a copy of what it lacks. It does the same for a draft that has waited long.
+// the others in a crash would count as a copy of what it lacks. It does the same for an unnamed pack that has waited long.
 func (l *Ledger) settle() error {
 	l.upkeep.Lock()
 	defer l.upkeep.Unlock()
-	if len(l.drafts) > 0 {
-		d := l.drafts[len(l.drafts)-1]
+	if len(l.unnamedPacks) > 0 {
+		d := l.unnamedPacks[len(l.unnamedPacks)-1]
 		if d.size-d.sizeSeen < int64(l.options.LogBytes/busyShare) {
-			l.draftsSeen++
+			l.unnamedSeen++
 		}
 		d.sizeSeen = d.size
 	}
-	if err := l.failed(); err != nil || !l.archive.newHoles.Load() && l.draftsSeen < draftInspections {
+	if err := l.failed(); err != nil || !l.archive.newHoles.Load() && l.unnamedSeen < unnamedInspections {
 		return err
 	}
 	return l.fail(l.moveBase())

@@ -45,8 +45,8 @@ type shared struct {
 	log     *log
 	archive *archive
 	bases   *baseFiles
-	found   marks // as at Open
-	gap     *gap  // nil unless the log waits for entries that it has lost
+	found   hardState // as at Open
+	rift    *rift     // nil unless the log waits for entries that it has lost
 
 	// The ordered goroutine writes these, and any reads them.
 	window      atomic.Pointer[window]
@@ -69,10 +69,10 @@ type shared struct {
 	changed        bool
 	cutCertificate *entry.Certificate
 
-	upkeep       sync.Mutex // held while the archive or the base is written, and guards the next three
-	drafts       []*draft   // the packs that follow the archive's end, one for each segment
-	draftsSeen   int        // by how many inspections
-	checkedFrame uint64     // where the check of the log goes on
+	upkeep       sync.Mutex     // held while the archive or the base is written, and guards the next three
+	unnamedPacks []*unnamedPack // the packs that follow the archive's end, one for each segment
+	unnamedSeen  int            // by how many inspections
+	checkedFrame uint64         // where the check of the log goes on
 
 	tidying, reclaiming sync.Mutex
 	sinceBase           atomic.Int64 // bytes filled in since the base was saved
@@ -87,8 +87,8 @@ type shared struct {
 	inspector  inspector
 }
 
-// marks is what a node must remember besides its entries.
-type marks struct {
+// hardState is what a node must remember besides its entries.
+type hardState struct {
 	term     uint64
 	votedFor string
 	stamp    platform.Stamp
@@ -280,7 +280,7 @@ func (l *Ledger) Write(batches ...*Batch) error {
 		l.log.written += uint64(len(batches))
 		return nil
 	}
-	if err := l.DropGap(); err != nil {
+	if err := l.DropRift(); err != nil {
 		return err
 	}
 	needs, err := l.log.write(batches)

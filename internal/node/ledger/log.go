@@ -40,7 +40,7 @@ type log struct {
 type tip struct {
 	sequence    uint64 // of the last frame
 	size        uint64
-	marks       marks
+	hardState   hardState
 	certificate *entry.Certificate
 }
 
@@ -69,8 +69,8 @@ func (g *log) write(batches []*Batch) (need, error) {
 
 	g.payload = f.appendPayload(g.payload[:0])
 	g.blocks = appendBlocks(g.blocks[:0], g.options.BlockBytes, f.sequence, g.payload)
-	f.place = g.reserve(f.sequence, int64(len(g.blocks)))
-	if err := f.place.file.frames.Overwrite(f.place.file.File, g.blocks, f.place.offset); err != nil {
+	f.run = g.reserve(f.sequence, int64(len(g.blocks)))
+	if err := f.run.file.frames.Overwrite(f.run.file.File, g.blocks, f.run.offset); err != nil {
 		return upkeepNotDue, err
 	}
 	if err := erase(discarded); err != nil {
@@ -81,15 +81,15 @@ func (g *log) write(batches []*Batch) (need, error) {
 	}
 	// Even in a file that is lost the frame is the tip: it has replaced others, and is put back with that file.
 	needs := g.publish(f)
-	if err := disk.StillAt(g.fs, g.fs.PathJoin(g.dir, f.place.file.name), f.place.file); errors.Is(err, disk.ErrRemoved) {
+	if err := disk.StillAt(g.fs, g.fs.PathJoin(g.dir, f.run.file.name), f.run.file); errors.Is(err, disk.ErrRemoved) {
 		return upkeepNotDue, err
 	}
 	return needs, nil
 }
 
 // compose merges batches into the next frame. It also returns where the frames lie that it replaces.
-func (g *log) compose(batches []*Batch) (f *frame, discarded []extent) {
-	f = &frame{sequence: g.tip.sequence + 1, previous: g.tip.sequence, marks: g.tip.marks, first: g.tip.size}
+func (g *log) compose(batches []*Batch) (f *frame, discarded []blockRun) {
+	f = &frame{sequence: g.tip.sequence + 1, previous: g.tip.sequence, hardState: g.tip.hardState, first: g.tip.size}
 	for _, b := range batches {
 		if g.written++; b.Sequence != g.written {
 			panic(fmt.Sprintf("batch %d is written where %d is due", b.Sequence, g.written))
@@ -99,9 +99,9 @@ func (g *log) compose(batches []*Batch) (f *frame, discarded []extent) {
 		} else {
 			f.entries = slices.Concat(f.entries[:first-f.first], b.entries)
 		}
-		f.marks.term, f.marks.votedFor, f.certificate = b.term, b.votedFor, b.certificate
+		f.hardState.term, f.hardState.votedFor, f.certificate = b.term, b.votedFor, b.certificate
 		if b.Stamp != (platform.Stamp{}) {
-			f.marks.stamp, f.marks.damaged = b.Stamp, false
+			f.hardState.stamp, f.hardState.damaged = b.Stamp, false
 		}
 	}
 	if f.first == g.tip.size {
@@ -113,7 +113,7 @@ func (g *log) compose(batches []*Batch) (f *frame, discarded []extent) {
 	// The base is never past a certificate, so every frame with a discarded entry is still here.
 	replaced := g.frames[slices.IndexFunc(g.frames, func(old *frame) bool { return old.end() > f.first }):]
 	for _, old := range replaced {
-		discarded = append(discarded, old.place)
+		discarded = append(discarded, old.run)
 	}
 	oldest := replaced[0]
 	f.previous, f.first, f.entries = oldest.previous, oldest.first, slices.Concat(oldest.entries[:f.first-oldest.first], f.entries)
@@ -121,7 +121,7 @@ func (g *log) compose(batches []*Batch) (f *frame, discarded []extent) {
 }
 
 // reserve finds room for a frame. With no spare file the current one grows, which is only slower.
-func (g *log) reserve(sequence uint64, length int64) extent {
+func (g *log) reserve(sequence uint64, length int64) blockRun {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.offset+length > g.current.bytes {
@@ -129,7 +129,7 @@ func (g *log) reserve(sequence uint64, length int64) extent {
 			g.current, g.offset = spare, 0
 		}
 	}
-	place := extent{file: g.current, offset: g.offset, length: length}
+	place := blockRun{file: g.current, offset: g.offset, length: length}
 	g.offset += length
 	g.current.bytes, g.current.last = max(g.current.bytes, g.offset), sequence
 	return place
@@ -140,7 +140,7 @@ func (g *log) publish(f *frame) need {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.link(f)
-	if g.sinceUpkeep += f.place.length; g.sinceUpkeep < int64(g.options.LogBytes/upkeepsPerFile) {
+	if g.sinceUpkeep += f.run.length; g.sinceUpkeep < int64(g.options.LogBytes/upkeepsPerFile) {
 		return upkeepNotDue
 	}
 	g.sinceUpkeep = 0
@@ -156,7 +156,7 @@ func (g *log) link(f *frame) {
 		g.frames = g.frames[:len(g.frames)-1]
 	}
 	g.frames = append(g.frames, f)
-	g.tip.sequence, g.tip.size, g.tip.marks = f.sequence, f.end(), f.marks
+	g.tip.sequence, g.tip.size, g.tip.hardState = f.sequence, f.end(), f.hardState
 	if c := f.certificate; c != nil && (g.tip.certificate == nil || c.Size >= g.tip.certificate.Size) {
 		g.tip.certificate = c
 	}
@@ -189,12 +189,12 @@ func (g *log) release(replayFrom uint64) {
 }
 
 // erase durably zeroes parts of log files.
-func erase(places []extent) error {
+func erase(places []blockRun) error {
 	return overwrite(places, func(i int) []byte { return make([]byte, places[i].length) })
 }
 
 // overwrite durably gives parts of log files new contents.
-func overwrite(places []extent, contents func(i int) []byte) error {
+func overwrite(places []blockRun, contents func(i int) []byte) error {
 	var touched []*logFile
 	for i, place := range places {
 		if err := disk.WriteAt(place.file, contents(i), place.offset); err != nil {

@@ -61,8 +61,8 @@ func (l *Ledger) checkBases() error {
 
 // loggedFrames returns the frames that a restart needs. The caller holds the upkeep lock.
 func (l *Ledger) loggedFrames() []*frame {
-	if l.gap != nil {
-		return l.gap.scan.frames
+	if l.rift != nil {
+		return l.rift.scan.frames
 	}
 	l.log.mutex.Lock()
 	defer l.log.mutex.Unlock()
@@ -79,9 +79,9 @@ func (l *Ledger) framesDue(bytes int64) (due []*frame) {
 	for i, f := range frames {
 		switch {
 		case f.sequence > l.checkedFrame && bytes > 0:
-			l.checkedFrame, bytes = f.sequence, bytes-f.place.length
+			l.checkedFrame, bytes = f.sequence, bytes-f.run.length
 			due = append(due, f)
-		case i == 0, i == len(frames)-1, frames[i-1].place.file != f.place.file, frames[i+1].place.file != f.place.file:
+		case i == 0, i == len(frames)-1, frames[i-1].run.file != f.run.file, frames[i+1].run.file != f.run.file:
 			due = append(due, f)
 		}
 	}
@@ -94,8 +94,8 @@ func (g *log) damagedAmong(frames []*frame) (damaged []*frame, err error) {
 	reader := &disk.Readback{FS: g.fs}
 	for i, f := range frames {
 		reader.Ahead = adjoiningBytes(frames[i:])
-		blocks = slices.Grow(blocks[:0], int(f.place.length))[:f.place.length]
-		err := asDamage(reader.Read(f.place.file.name, f.place.file.File, blocks, f.place.offset))
+		blocks = slices.Grow(blocks[:0], int(f.run.length))[:f.run.length]
+		err := asDamage(reader.Read(f.run.file.name, f.run.file.File, blocks, f.run.offset))
 		if err != nil && !errors.Is(err, errDamaged) {
 			return nil, err
 		}
@@ -109,12 +109,12 @@ func (g *log) damagedAmong(frames []*frame) (damaged []*frame, err error) {
 // adjoiningBytes returns how much of some frames one read should take. A read for each would hold up the log's syncs for
 // several rounds.
 func adjoiningBytes(frames []*frame) int {
-	run := frames[0].place
+	run := frames[0].run
 	for _, next := range frames[1:] {
-		if next.place.file != run.file || next.place.offset != run.offset+run.length || run.length >= logBytesPerInspection {
+		if next.run.file != run.file || next.run.offset != run.offset+run.length || run.length >= logBytesPerInspection {
 			break
 		}
-		run.length += next.place.length
+		run.length += next.run.length
 	}
 	return int(run.length)
 }
@@ -129,9 +129,9 @@ func (l *Ledger) mendLog() error {
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
-	places := make([]extent, len(damaged))
+	places := make([]blockRun, len(damaged))
 	for i, f := range damaged {
-		places[i] = f.place
+		places[i] = f.run
 	}
 	if err := overwrite(places, func(i int) []byte { return damaged[i].blocks(g.options.BlockBytes) }); err != nil {
 		return l.fail(err)

@@ -50,7 +50,7 @@ func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
 		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}}
 	l.hashing.shares = wake.NewShares(sharesPerWake, unhashed.hash)
-	l.archive.fail, l.archive.draftName = l.fail, rand.Uint64
+	l.archive.fail, l.archive.unnamedName = l.fail, rand.Uint64
 	return l
 }
 
@@ -94,14 +94,14 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	}
 	l.bases.last = b
 	if l.options.Inline { // so that runs repeat
-		l.archive.draftName = rand.New(rand.NewPCG(b.generation, l.Size())).Uint64
+		l.archive.unnamedName = rand.New(rand.NewPCG(b.generation, l.Size())).Uint64
 	}
 	// Whatever follows may save a base, and with it the holes.
 	if err := l.archive.load(b, dir); err != nil {
 		return err
 	}
 	if intact && matches {
-		l.begin(l.log.tip.marks)
+		l.begin(l.log.tip.hardState)
 		if baseless {
 			if err := l.moveBase(); err != nil {
 				return err
@@ -118,17 +118,17 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 
 	left := l.salvageable(found, b)
 	if matches && !baseless {
-		l.gap = l.findGap(found, b)
+		l.rift = l.findRift(found, b)
 	}
-	if l.gap != nil {
+	if l.rift != nil {
 		if patched, err := l.patchAlone(); patched || err != nil {
 			return cmp.Or(err, errPatched)
 		}
 	}
 	l.Truncate(l.Committed())
-	l.begin(left.marks)
-	if l.gap != nil {
-		l.gap.salvaged = left
+	l.begin(left.hardState)
+	if l.rift != nil {
+		l.rift.salvaged = left
 	} else {
 		l.options.Log.Warn("the ledger's log is damaged, or a log or base is missing; unless that is put right, the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
 		l.wreck.Store(&wreck{scan: found, left: left, baseless: baseless})
@@ -145,7 +145,7 @@ func (l *Ledger) loadLog(b *base, baseless bool) (found *scan, intact, matches b
 	}
 	// A new ledger saves its base before it makes a log file.
 	intact = l.log.chain(found, b) && (!baseless || len(l.log.files) == 0)
-	if t := l.log.tip; intact && (t.size < b.stretch.End() || t.marks.term < b.marks.term) { // The frames are of an earlier life of this folder.
+	if t := l.log.tip; intact && (t.size < b.stretch.End() || t.hardState.term < b.hardState.term) { // The frames are of an earlier life of this folder.
 		intact, found.frames = false, nil
 		l.log.setChain(nil, b.tip())
 	}
@@ -154,7 +154,7 @@ func (l *Ledger) loadLog(b *base, baseless bool) (found *scan, intact, matches b
 }
 
 // begin takes what has been loaded to be all that is on disk.
-func (l *Ledger) begin(m marks) {
+func (l *Ledger) begin(m hardState) {
 	l.found, l.term, l.votedFor = m, m.term, m.votedFor
 	l.uncut, l.changed, l.cutCertificate = l.Size(), false, l.Certificate()
 }
@@ -197,12 +197,12 @@ const unseenFrames = 1 << 32
 
 // salvageable returns what a damaged log proves to be committed, with the latest election vote that it shows.
 func (l *Ledger) salvageable(found *scan, b *base) tip {
-	m := b.marks
+	m := b.hardState
 	if last := len(found.frames) - 1; last >= 0 && found.frames[last].sequence > b.synced {
-		m = found.frames[last].marks
+		m = found.frames[last].hardState
 	}
 	m.stamp, m.damaged = platform.Stamp{}, true
-	return tip{sequence: max(found.highest, b.synced) + unseenFrames, size: l.Committed(), marks: m, certificate: l.Certificate()}
+	return tip{sequence: max(found.highest, b.synced) + unseenFrames, size: l.Committed(), hardState: m, certificate: l.Certificate()}
 }
 
 // wreck is a missing log, or a damaged one that no peer can patch. Its files stay as they are until something must be written, since
@@ -281,6 +281,6 @@ func (l *Ledger) saveWindow() error {
 }
 
 func (l *Ledger) closeFiles() error {
-	l.leaveDrafts()
+	l.leaveUnnamedPacks()
 	return errors.Join(l.log.close(), l.bases.close(), l.archive.handles.close())
 }

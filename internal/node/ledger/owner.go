@@ -47,7 +47,7 @@ func CheckOwner(fs vfs.FS, dir string, options Options, genesis merkle.Hash) err
 			return err
 		}
 		if isLog {
-			log.places = map[uint64][]extent{}
+			log.places = map[uint64][]blockRun{}
 			log.read(&logFile{}, data, options.BlockBytes, 0)
 		} else if b, _ := parseBase(data); b == nil {
 			continue

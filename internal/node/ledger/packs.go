@@ -21,16 +21,16 @@ type summary struct {
 	hashes pack.Hashes // the edge at its first position, and the subtrees that it covers; nil once it is served
 }
 
-// draftForm is a pack that never got its name. It is only ever scanned.
-type draftForm struct{ packForm }
+// unnamedForm is a pack that never got its name. It is only ever scanned.
+type unnamedForm struct{ packForm }
 
 func (f *file) isPack() bool {
 	_, is := f.form.(*packForm)
 	return is
 }
 
-func (f *file) isDraft() bool {
-	_, is := f.form.(*draftForm)
+func (f *file) isUnnamed() bool {
+	_, is := f.form.(*unnamedForm)
 	return is
 }
 
@@ -163,7 +163,7 @@ func (p *packForm) scan(r *reader, f *file) (*findings, error) {
 	})
 }
 
-func (*draftForm) fit(*archive, *file) ([]Span, error) { return nil, nil }
+func (*unnamedForm) fit(*archive, *file) ([]Span, error) { return nil, nil }
 
 // disown notes that a file holds another history. It is left as it is, since it may be that history's last copy.
 func (a *archive) disown(f *file) {

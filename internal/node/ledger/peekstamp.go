@@ -28,7 +28,7 @@ func PeekStamp(fs vfs.FS, dir string, options Options) (stamp platform.Stamp, er
 	trial := newLedger(fs, dir, options.withDefaults())
 	_, intact, matches, err := trial.loadLog(newest, false)
 	if intact && matches && !trial.log.absent() {
-		stamp = trial.log.tip.marks.stamp
+		stamp = trial.log.tip.hardState.stamp
 	}
 	return stamp, errors.Join(err, trial.closeFiles())
 }

@@ -15,7 +15,7 @@ type reader struct {
 	*archive
 	skip    func(*file) bool      // files that it does not use; may be nil
 	pace    func(bytes int) error // told of each read, which its error ends; may be nil
-	copying *[]byte               // if set, a bundle serves only to be added to a draft before the next is read
+	copying *[]byte               // if set, a bundle serves only to be added to an unnamed pack before the next is read
 
 	// These are set if it reads as the disk holds the files, past every cache.
 	records, index *disk.Readback

@@ -10,7 +10,7 @@ import (
 // Rebase makes a closed ledger go on from the end of a stretch that Base made on another node, and
 // that the caller has verified to be committed. What lies between the archive and the stretch becomes
 // a hole. The node may have signed entries of it, and be one of the few that hold them, so the whole bundles of
-// those are kept as drafts until they can be checked. The term, the vote and the stamp stay. A ledger that holds
+// those are kept as unnamed packs until they can be checked. The term, the vote and the stamp stay. A ledger that holds
 // that point already keeps all its entries, since it may have vouched for later ones. A crash leaves the old
 // ledger or the new.
 func Rebase(fs vfs.FS, dir string, options Options, s *Stretch) error {
@@ -29,8 +29,8 @@ func (l *Ledger) rebase(s *Stretch) error {
 	}
 	if w := l.wreck.Load(); w != nil {
 		err = l.passOverWreck(w)
-	} else if l.gap != nil {
-		err = l.DropGap()
+	} else if l.rift != nil {
+		err = l.DropRift()
 	}
 	if err != nil {
 		return err
@@ -49,12 +49,12 @@ func (l *Ledger) rebase(s *Stretch) error {
 		return err
 	}
 	l.archive.holes.set(Span{l.Archived(), s.First}, true)
-	var dropped []extent
+	var dropped []blockRun
 	for _, f := range l.log.frames {
-		dropped = append(dropped, f.place)
+		dropped = append(dropped, f.run)
 	}
 	t := l.log.tip
-	if err := l.saveBase(&base{replayFrom: t.sequence + 1, synced: t.sequence, marks: t.marks, stretch: s}); err != nil {
+	if err := l.saveBase(&base{replayFrom: t.sequence + 1, synced: t.sequence, hardState: t.hardState, stretch: s}); err != nil {
 		return err
 	}
 	return erase(dropped)

@@ -199,14 +199,14 @@ func (r *remoteReader) bundle(position uint64) (*pack.Bundle, error) {
 	b, err := r.open(&r.cache.pieces, r.ahead).Bundle(page, position)
 	if err != nil {
 		return nil, err
-	} else if pack.RootOf(b.Entries) != b.Root || b.Waypoint != nil && !marksTree(b, page.Hashes) {
+	} else if pack.RootOf(b.Entries) != b.Root || b.Waypoint != nil && !certifiesTree(b, page.Hashes) {
 		return nil, errDamaged
 	}
 	return b, nil
 }
 
-// marksTree tells whether a bundle's waypoint is of the tree that ends in that bundle, given the edge before it.
-func marksTree(b *pack.Bundle, before merkle.Nodes) bool {
+// certifiesTree tells whether a bundle's waypoint is of the tree that ends in that bundle, given the edge before it.
+func certifiesTree(b *pack.Bundle, before merkle.Nodes) bool {
 	edge, err := merkle.EdgeAt(before, b.First)
 	if err != nil || b.Waypoint.Size <= b.First || b.Waypoint.Size-b.First > uint64(len(b.Entries)) {
 		return false
@@ -251,7 +251,7 @@ func (r *remoteReader) check(span Span, maxBytes int) (end uint64, err error) {
 		if err != nil {
 			return span.First, r.away(err)
 		}
-		_, length := page.Extent(end, end+1)
+		_, length := page.Locate(end, end+1)
 		bytes += int(length)
 	}
 	fresh.ahead = bytes

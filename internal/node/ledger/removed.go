@@ -40,9 +40,9 @@ func (l *Ledger) vitalFiles() (all []vitalFile) {
 // image returns a log file up to its last frame that counts.
 func (l *Ledger) image(file *logFile) (data []byte) {
 	for _, f := range l.loggedFrames() {
-		if f.place.file == file {
-			data = append(data, make([]byte, max(0, f.place.offset+f.place.length-int64(len(data))))...)
-			copy(data[f.place.offset:], f.blocks(l.options.BlockBytes))
+		if f.run.file == file {
+			data = append(data, make([]byte, max(0, f.run.offset+f.run.length-int64(len(data))))...)
+			copy(data[f.run.offset:], f.blocks(l.options.BlockBytes))
 		}
 	}
 	return data

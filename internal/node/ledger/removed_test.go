@@ -92,7 +92,7 @@ func TestDecayOfTheLogAndTheBaseIsMendedWhileTheyAreOpen(t *testing.T) {
 		if d.withTail(); i == len(d.log.frames) {
 			return
 		}
-		place := d.log.frames[i].place
+		place := d.log.frames[i].run
 		fs.Rot(folder+"/"+place.file.name, place.offset+20)
 		fs.Rot(folder+"/1.base", 20)
 		fs.Rot(folder+"/2.base", 20)

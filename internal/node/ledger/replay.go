@@ -11,9 +11,9 @@ import (
 
 // scan is what the log's files hold from the base's replayFrom on.
 type scan struct {
-	frames  []*frame            // the complete ones, in ascending order
-	places  map[uint64][]extent // the intact blocks of every frame, complete or not
-	broken  []extent            // blocks that are neither intact nor zero, or cannot be read
+	frames  []*frame              // the complete ones, in ascending order
+	places  map[uint64][]blockRun // the intact blocks of every frame, complete or not
+	broken  []blockRun            // blocks that are neither intact nor zero, or cannot be read
 	highest uint64
 }
 
@@ -24,7 +24,7 @@ func (g *log) open() (*scan, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	s := &scan{places: map[uint64][]extent{}}
+	s := &scan{places: map[uint64][]blockRun{}}
 	for _, name := range names {
 		if !strings.HasSuffix(name, logSuffix) {
 			continue
@@ -36,7 +36,7 @@ func (g *log) open() (*scan, error) {
 		file := &logFile{File: opened, name: name, bytes: int64(len(data)), frames: disk.NewOverwriter(g.fs)}
 		g.files = append(g.files, file)
 		for _, offset := range lost {
-			s.broken = append(s.broken, extent{file, offset, min(disk.PageBytes, file.bytes-offset)})
+			s.broken = append(s.broken, blockRun{file, offset, min(disk.PageBytes, file.bytes-offset)})
 		}
 		s.read(file, data, g.options.BlockBytes, g.replayFrom)
 	}
@@ -52,14 +52,14 @@ func (s *scan) read(file *logFile, data []byte, blockBytes int, replayFrom uint6
 	for offset := 0; offset+blockBytes <= len(data); offset += blockBytes {
 		b, ok := parseBlock(data[offset : offset+blockBytes])
 		if !ok && !bytes.Equal(data[offset:offset+blockBytes], zeros) {
-			s.broken = append(s.broken, extent{file, int64(offset), int64(blockBytes)})
+			s.broken = append(s.broken, blockRun{file, int64(offset), int64(blockBytes)})
 		}
 		if !ok || b.sequence < replayFrom {
 			expected = block{}
 			continue
 		}
 		s.highest, file.last = max(s.highest, b.sequence), max(file.last, b.sequence)
-		s.places[b.sequence] = append(s.places[b.sequence], extent{file, int64(offset), int64(blockBytes)})
+		s.places[b.sequence] = append(s.places[b.sequence], blockRun{file, int64(offset), int64(blockBytes)})
 		if b.index == 0 {
 			payload, start = nil, offset
 		} else if b.sequence != expected.sequence || b.index != expected.index {
@@ -71,7 +71,7 @@ func (s *scan) read(file *logFile, data []byte, blockBytes int, replayFrom uint6
 			continue
 		}
 		if f, err := parseFrame(b.sequence, payload); err == nil {
-			f.place = extent{file, int64(start), int64(offset + blockBytes - start)}
+			f.run = blockRun{file, int64(start), int64(offset + blockBytes - start)}
 			s.frames = append(s.frames, f)
 		}
 	}
@@ -126,11 +126,11 @@ func (g *log) resume(s *scan) (err error) {
 	for _, places := range s.places {
 		stray = append(stray, places...)
 	}
-	slices.SortFunc(stray, func(a, b extent) int {
+	slices.SortFunc(stray, func(a, b blockRun) int {
 		return cmp.Or(cmp.Compare(a.file.name, b.file.name), cmp.Compare(a.offset, b.offset))
 	})
 	if len(g.frames) > 0 {
-		last := g.frames[len(g.frames)-1].place
+		last := g.frames[len(g.frames)-1].run
 		g.current, g.offset = last.file, last.offset+last.length
 		err = rewrite(last) // first, since it may be the truncation that makes others stray
 	} else if g.current = g.spare(); g.current == nil {
@@ -144,7 +144,7 @@ func (g *log) resume(s *scan) (err error) {
 
 // rewrite makes the last frame durable even if the last process stopped because its sync failed. Linux
 // may then keep the pages but mark them clean, so that another sync alone would pass them over.
-func rewrite(place extent) error {
+func rewrite(place blockRun) error {
 	blocks := make([]byte, place.length)
 	if _, err := place.file.ReadAt(blocks, place.offset); err != nil {
 		return err

@@ -25,11 +25,11 @@ func (d *driver) onlyLogged() {
 	d.batches, d.synced = nil, d.now.clone()
 }
 
-// freshlyArchived adds entries that are in a draft, and in the log too. It returns the first bundle of them.
+// freshlyArchived adds entries that are in an unnamed pack, and in the log too. It returns the first bundle of them.
 func (d *driver) freshlyArchived() Span {
 	first := d.Archived()
 	d.onlyLogged()
-	must(d.t, d.draftBefore(d.Size()))
+	must(d.t, d.packBefore(d.Size()))
 	return Span{first, first + d.BundleEntries()}
 }
 
@@ -43,7 +43,7 @@ func TestTheLogIsNotReleasedForADamagedArchive(t *testing.T) {
 			for _, stopped := range []bool{true, false} {
 				d, _, _ := twins(t, 0)
 				d.freshlyArchived()
-				must(t, harm(d.drafts[0].path()))
+				must(t, harm(d.unnamedPacks[0].path()))
 				if noticed {
 					d.mendAlone()
 				}
@@ -80,7 +80,7 @@ func TestAHoleIsFilledFromMemory(t *testing.T) {
 func TestTheLogIsKeptIfTheArchiveDoesNotReadBack(t *testing.T) {
 	d, fs := onCache(t, 1)
 	d.onlyLogged()
-	fs.Garble = ofKind(draftSuffix)
+	fs.Garble = ofKind(unnamedSuffix)
 	if d.Close() == nil {
 		t.Error("a disk that stores zeros is not reported")
 	}
@@ -92,7 +92,7 @@ func TestTheLogIsKeptIfTheArchiveDoesNotReadBack(t *testing.T) {
 
 func TestAHoleStaysUntilItsEntriesReadBack(t *testing.T) {
 	d, peer, fs := joined(t)
-	fs.Garble = ofKind(draftSuffix)
+	fs.Garble = ofKind(unnamedSuffix)
 	for hole := d.Missing()[0]; d.Failure() == nil; {
 		if err := d.fillPiece(peer, hole); err == nil || d.Whole() {
 			t.Fatalf("a disk that stores zeros is whole: %v", err)
@@ -162,7 +162,7 @@ func TestASnapshotReplacesNoLogWhoseTailDoesNotReadBack(t *testing.T) {
 	d.add(10)
 	base, err := peer.Base(peer.Size())
 	must(t, errors.Join(err, d.write(), d.Close()))
-	fs.Garble = ofKind(draftSuffix)
+	fs.Garble = ofKind(unnamedSuffix)
 	if Rebase(fs, folder, Tiny(), base) == nil {
 		t.Error("a disk that stores zeros is not reported")
 	}

@@ -70,8 +70,8 @@ func (a *archive) parseName(name string) *file {
 	f := &file{name: name, path: a.fs.PathJoin(a.dir, name)}
 	if parsed, ok := pack.ParseName(name); ok {
 		f.span, f.form = Span{parsed.First, parsed.End}, &packForm{name: parsed}
-	} else if f.span, ok = parseSpanName(name, draftSuffix); ok {
-		f.form = &draftForm{packForm{name: pack.Name{First: f.span.First, End: f.span.End}}}
+	} else if f.span, ok = parseSpanName(name, unnamedSuffix); ok {
+		f.form = &unnamedForm{packForm{name: pack.Name{First: f.span.First, End: f.span.End}}}
 	} else if f.span, f.form = a.parseFrozenName(name); f.form == nil {
 		return nil
 	}
@@ -85,12 +85,12 @@ func (a *archive) parseName(name string) *file {
 func (a *archive) notice(name string) (*file, error) {
 	a.naming.Lock()
 	defer a.naming.Unlock()
-	listed, drafting := a.catalog.find(name)
+	listed, writing := a.catalog.find(name)
 	f := listed
 	if listed == nil {
 		f = a.parseName(name)
 	}
-	if f == nil || drafting {
+	if f == nil || writing {
 		return nil, nil
 	}
 	info, err := a.fs.Stat(f.path)

@@ -208,7 +208,7 @@ func (a *archive) retire(f *file, pace func(int) error) (removed bool, err error
 	covered := func(spans []Span) bool { return len(without(spans, a.inPacks(f, r.skip))) == 0 }
 	needed := []Span{f.span}
 	switch {
-	case f.isDraft(): // Its name says only how far it might have got.
+	case f.isUnnamed(): // Its name says only how far it might have got.
 		needed = nil
 	case !f.isPack():
 		needed[0].End = min(f.span.End, a.size.Load())
@@ -221,7 +221,7 @@ func (a *archive) retire(f *file, pace func(int) error) (removed bool, err error
 		if err != nil || !covered(found.spans) {
 			return false, err
 		}
-		if needed = found.spans; !f.isDraft() && !slices.Equal(a.proved(found, needed), needed) {
+		if needed = found.spans; !f.isUnnamed() && !slices.Equal(a.proved(found, needed), needed) {
 			a.disown(f)
 			return false, nil
 		}

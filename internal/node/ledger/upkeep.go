@@ -17,7 +17,7 @@ func (l *Ledger) keepUp() error {
 	if _, size, _, frees := l.log.survey(l.bases.last.stretch.End()); frees {
 		err = l.moveBase()
 	} else {
-		err = l.draftBefore(size)
+		err = l.packBefore(size)
 	}
 	if err == nil {
 		err = l.log.provide()
@@ -31,39 +31,39 @@ func (l *Ledger) lastBundle(size uint64) uint64 {
 	return (max(size, 1) - 1) >> l.options.BundleHeight << l.options.BundleHeight
 }
 
-// draftBefore writes the bundles before the last one of a size that is committed and synced. They count only once
-// their drafts are published.
-func (l *Ledger) draftBefore(size uint64) (err error) {
+// packBefore writes the bundles before the last one of a size that is committed and synced. They count only once
+// their unnamed packs are published.
+func (l *Ledger) packBefore(size uint64) (err error) {
 	a, w, first := l.archive, l.window.Load(), l.Archived()
-	var d *draft
-	if len(l.drafts) > 0 {
-		d = l.drafts[len(l.drafts)-1]
+	var d *unnamedPack
+	if len(l.unnamedPacks) > 0 {
+		d = l.unnamedPacks[len(l.unnamedPacks)-1]
 		first = d.End()
 	}
 	for _, piece := range (Span{first, l.lastBundle(size)}).cut(a.segmentHeight) {
 		if d == nil || d.End() == d.span.End {
-			if d, err = a.newDraft(Span{piece.First, a.segment(a.segmentOf(piece.First)).End}, w); err != nil {
+			if d, err = a.newUnnamedPack(Span{piece.First, a.segment(a.segmentOf(piece.First)).End}, w); err != nil {
 				return err
 			}
-			l.drafts = append(l.drafts, d)
+			l.unnamedPacks = append(l.unnamedPacks, d)
 		}
 		if err := cmp.Or(d.extend(piece.End, w.bundle), d.Flush()); err != nil {
-			l.leaveDrafts()
+			l.leaveUnnamedPacks()
 			return err
 		}
 	}
 	return nil
 }
 
-// archiveBefore is draftBefore, and returns once all that has been drafted is in packs. The log is a second copy of
-// that until the next base, and the window keeps it as long. So a draft that does not read back is written again.
+// archiveBefore is packBefore, and returns once all that has been packed is in packs. The log is a second copy of
+// that until the next base, and the window keeps it as long. So an unnamed pack that does not read back is written again.
 func (l *Ledger) archiveBefore(size uint64) error {
-	defer l.leaveDrafts()
-	if err := l.draftBefore(size); err != nil {
+	defer l.leaveUnnamedPacks()
+	if err := l.packBefore(size); err != nil {
 		return err
 	}
 	w := l.window.Load()
-	for _, d := range l.drafts {
+	for _, d := range l.unnamedPacks {
 		_, err := d.publish(w)
 		if errors.Is(err, errUnread) {
 			d.discard()
@@ -76,11 +76,11 @@ func (l *Ledger) archiveBefore(size uint64) error {
 	return nil
 }
 
-func (l *Ledger) leaveDrafts() {
-	for _, d := range l.drafts {
+func (l *Ledger) leaveUnnamedPacks() {
+	for _, d := range l.unnamedPacks {
 		d.leave()
 	}
-	l.drafts, l.draftsSeen = nil, 0
+	l.unnamedPacks, l.unnamedSeen = nil, 0
 }
 
 // refill stores again what the window holds of the holes.
@@ -111,15 +111,15 @@ func (l *Ledger) saveTip() error {
 	if err := l.archiveBefore(size); err != nil {
 		return err
 	}
-	if last := l.bases.last; t.sequence < last.synced { // The chain ends at a gap, and the base knows more.
-		t.sequence, t.marks = last.synced, last.marks
+	if last := l.bases.last; t.sequence < last.synced { // The chain ends at a rift, and the base knows more.
+		t.sequence, t.hardState = last.synced, last.hardState
 	}
 	stretch, err := l.Base(size)
 	if err != nil {
 		return err
 	}
 	return l.saveBase(&base{
-		replayFrom: replayFrom, synced: t.sequence, marks: t.marks, certificate: t.certificate, stretch: stretch,
+		replayFrom: replayFrom, synced: t.sequence, hardState: t.hardState, certificate: t.certificate, stretch: stretch,
 	})
 }
 

@@ -177,7 +177,7 @@ func (w *walk) meddle(mayDestroy bool) {
 		}
 		if n < 2 { // moved away
 			must(w.t, errors.Join(w.memory.Remove(f.path), disk.SyncDir(w.memory, archiveFolder)))
-		} else if n > 2 && len(f.data) > 0 && (mayDestroy || !strings.HasSuffix(f.path, draftSuffix)) {
+		} else if n > 2 && len(f.data) > 0 && (mayDestroy || !strings.HasSuffix(f.path, unnamedSuffix)) {
 			at := w.chance.IntN(len(f.data))
 			file, err := w.memory.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
 			must(w.t, err)
@@ -197,7 +197,7 @@ func (w *walk) meddle(mayDestroy bool) {
 	case len(w.shelf) > 0:
 		i := w.chance.IntN(len(w.shelf))
 		f := w.shelf[i]
-		if !mayDestroy && strings.HasSuffix(f.path, draftSuffix) { // It may be a damaged copy of one that has been read back.
+		if !mayDestroy && strings.HasSuffix(f.path, unnamedSuffix) { // It may be a damaged copy of one that has been read back.
 			return
 		} else if present, err := disk.ReadFile(w.memory, f.path); err == nil && !mayDestroy {
 			w.shelf = append(w.shelf, shelved{f.path, present})
@@ -227,7 +227,7 @@ func (w *walk) count() map[uint64]bool {
 		all = append(all, shelved{path, data})
 	}
 	for _, f := range all {
-		if strings.HasSuffix(f.path, draftSuffix) {
+		if strings.HasSuffix(f.path, unnamedSuffix) {
 			continue
 		}
 		found, known := w.parsed[string(f.data)]

@@ -123,21 +123,21 @@ func (s *splitter) append(b []byte, entries [][]byte, first uint64, before merkl
 	return append(entry.AppendBytes(entry.AppendBool(b, s.edge != nil), s.noises), s.block...), true
 }
 
-// joiner puts entries together again.
-type joiner struct {
+// assembler puts entries together again.
+type assembler struct {
 	mover
 	noises entry.Reader
 }
 
-func (j *joiner) noise(length int) { j.out = append(j.out, j.noises.Take(length)...) }
+func (j *assembler) noise(length int) { j.out = append(j.out, j.noises.Take(length)...) }
 
-func (j *joiner) time(last *entry.Time) {
+func (j *assembler) time(last *entry.Time) {
 	zigzag := j.noises.Uint()
 	*last += entry.Time(zigzag>>1 ^ -(zigzag & 1))
 	j.out = entry.AppendTime(j.out, *last)
 }
 
-func (j *joiner) tree() {
+func (j *assembler) tree() {
 	if j.edge == nil {
 		j.noise(hashBytes)
 		return
@@ -149,7 +149,7 @@ func (j *joiner) tree() {
 // parseCompact reads what a splitter has appended. It returns no entries if they need the tree's edge, and before is nil.
 func parseCompact(b []byte, count int, first uint64, before merkle.Nodes) (entries [][]byte, err error) {
 	r := entry.NewReader(b)
-	needsEdge, j := r.Bool(), joiner{noises: entry.NewReader(r.Bytes(maxRecordBytes))}
+	needsEdge, j := r.Bool(), assembler{noises: entry.NewReader(r.Bytes(maxRecordBytes))}
 	block := r.Rest()
 	if length, err := s2.DecodedLen(block); err != nil || length > maxRecordBytes {
 		return nil, ErrDamaged

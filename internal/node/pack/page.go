@@ -41,8 +41,8 @@ func (p *Page) row(position uint64) row { return p.rows[(position-p.First)>>p.he
 // HasWaypoint tells whether the bundle of a position in the page has a waypoint.
 func (p *Page) HasWaypoint(position uint64) bool { return p.row(position).waypoint }
 
-// Extent returns where the records lie that hold the page's positions from first up to end.
-func (p *Page) Extent(first, end uint64) (offset, length int64) {
+// Locate returns where the records lie that hold the page's positions from first up to end.
+func (p *Page) Locate(first, end uint64) (offset, length int64) {
 	offset, last := p.row(first).offset, p.row(end-1)
 	return offset, last.offset + last.lengths.record() - offset
 }

@@ -106,7 +106,7 @@ func (a *slowArchive) repeat(c caller, line string, writes int, doubtful bool) {
 	b.Requests = [][]byte{request.Append(nil)}
 	a.desk.Lock()
 	defer a.desk.Unlock()
-	if !a.desk.Offer(0, &b.Batch) {
+	if !a.desk.Accept(0, &b.Batch) {
 		a.t.Fatal("the desk is full")
 	}
 	b.Verdict.Fate = intake.Judged

@@ -157,7 +157,7 @@ func (c *session) moveWrites() {
 	}
 	c.desk.Lock()
 	b.arrived = c.now()
-	taken := c.desk.Offer(b.arrived, &b.Batch)
+	taken := c.desk.Accept(b.arrived, &b.Batch)
 	if c.desk.Unlock(); taken {
 		c.arrived()
 	} else {

@@ -105,7 +105,7 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 	if err != nil {
 		return nil, err
 	}
-	draft := recovery.Draft{Genesis: n.Genesis, Trust: trust, Now: entry.TimeOf(time.Now())}
+	draft := recovery.Inputs{Genesis: n.Genesis, Trust: trust, Now: entry.TimeOf(time.Now())}
 	for _, node := range n.survivors() {
 		if its, err := installed.Trust(node.Dir, n.Genesis); err == nil && its.Fingerprint() == trust.Fingerprint() {
 			sources = append(sources, node.Dir)

@@ -53,8 +53,8 @@ type Config struct {
 	dial   load.Dialer // the driver's own
 }
 
-// trial is a network under load and under watch.
-type trial struct {
+// exercise is a network under load and under watch.
+type exercise struct {
 	*load.Witness
 	config   Config
 	network  *localnet.Network
@@ -65,7 +65,7 @@ type trial struct {
 
 // conduct loads a network until play returns, and leaves the evidence in config.Dir. play's context
 // ends when it is time to finish.
-func conduct(ctx context.Context, config Config, network *localnet.Network, play func(context.Context, *trial)) (err error) {
+func conduct(ctx context.Context, config Config, network *localnet.Network, play func(context.Context, *exercise)) (err error) {
 	if config.Rate < 1 || config.Rate > 1e6 || config.Sessions < 0 {
 		return errors.New("the rate must be from 1 to 1,000,000, and the number of sessions not negative")
 	}
@@ -74,7 +74,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 		return err
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
-	t := &trial{Witness: load.NewWitness(recorder, network.Profile, config.Progress), config: config, network: network}
+	t := &exercise{Witness: load.NewWitness(recorder, network.Profile, config.Progress), config: config, network: network}
 	t.NoDetours = scenarios[config.Scenario].linked && !scenarios[config.Scenario].detours
 	if scenarios[config.Scenario].trusting {
 		t.Trust = network.Nodes()
@@ -141,7 +141,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 }
 
 // connect waits for the network, and returns the size of its ledger.
-func (t *trial) connect(ctx context.Context) (size uint64, err error) {
+func (t *exercise) connect(ctx context.Context) (size uint64, err error) {
 	if t.config.unborn {
 		return 0, nil
 	}
@@ -155,14 +155,14 @@ func (t *trial) connect(ctx context.Context) (size uint64, err error) {
 }
 
 // must ends the run, with no verdict, if the driver itself has failed.
-func (t *trial) must(err error) {
+func (t *exercise) must(err error) {
 	if err != nil {
 		t.abort(err)
 	}
 }
 
 // begin starts the clock of a fault, unless it has a start. Call it just before the harm, and end just after the cure.
-func (t *trial) begin(fault record.Fault) (end func()) {
+func (t *exercise) begin(fault record.Fault) (end func()) {
 	t.Say("%s %v", fault.Kind, fault.Nodes)
 	fault.From = cmp.Or(fault.From, record.Now())
 	return func() {

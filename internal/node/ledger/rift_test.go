@@ -19,20 +19,20 @@ import (
 
 func flipBit(t *testing.T, fs vfs.FS, f *frame) {
 	t.Helper()
-	path := folder + "/" + f.place.file.name
+	path := folder + "/" + f.run.file.name
 	data, err := disk.ReadFile(fs, path)
 	must(t, err)
-	data[f.place.offset+20] ^= 1
+	data[f.run.offset+20] ^= 1
 	must(t, disk.ReplaceFile(fs, path, data))
 }
 
-// openPatched opens a ledger, and closes its gaps with the entries of a picture.
+// openPatched opens a ledger, and closes its rifts with the entries of a picture.
 func openPatched(t *testing.T, fs vfs.FS, p picture) (l *Ledger, gaps int) {
 	t.Helper()
 	for ; ; gaps++ {
 		l, err := Open(fs, folder, Tiny())
 		must(t, err)
-		span, open := l.Gap()
+		span, open := l.Rift()
 		if !open {
 			return l, gaps
 		}
@@ -98,12 +98,12 @@ func gapped(t *testing.T) (*driver, *vfs.MemFS) {
 	return d, fs
 }
 
-func TestAGapOutlastsRestartsAndWrongEntries(t *testing.T) {
+func TestARiftOutlastsRestartsAndWrongEntries(t *testing.T) {
 	d, fs := gapped(t)
 	for range 2 {
 		l, err := Open(fs, folder, Tiny())
 		must(t, err)
-		span, open := l.Gap()
+		span, open := l.Rift()
 		wrong := slices.Clone(d.synced.entries[span.First:span.End])
 		if wrong[len(wrong)-1] = []byte("x"); !open || l.Patch(wrong) == nil || l.Patch(wrong[1:]) == nil {
 			t.Fatalf("the gap is %v, and wrong entries were taken", span)
@@ -128,11 +128,11 @@ func TestACrashWhilePatchingLosesNothing(t *testing.T) {
 	}
 }
 
-func TestAGapThatIsGivenUpCostsTheStamp(t *testing.T) {
+func TestARiftThatIsGivenUpCostsTheStamp(t *testing.T) {
 	d, fs := gapped(t)
 	l, err := Open(fs, folder, Tiny())
 	must(t, err)
-	must(t, errors.Join(l.DropGap(), l.Close()))
+	must(t, errors.Join(l.DropRift(), l.Close()))
 	l, gaps := openPatched(t, fs, d.synced)
 	if gaps > 0 || !l.Damaged() || l.Size() < 70 {
 		t.Fatalf("%d gaps, damaged is %t, and the size %d", gaps, l.Damaged(), l.Size())

@@ -19,9 +19,9 @@ const (
 	askAgainAfter = 3 * time.Second
 )
 
-// findOffer waits for a verified offer of a snapshot that is ahead of this node, and asks for one to be
+// findPreface waits for a verified preface of a snapshot that is ahead of this node, and asks for one to be
 // made if there is none. It returns nil once ctx ends, or once it has waited a while and the bucket has one.
-func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) {
+func (f *fetch) findPreface(ctx context.Context) (found *preface, root *entry.Root) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -29,9 +29,9 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 	candidates := make(chan []candidate, 1)
 	var askedAt time.Time
 	for stalled := 0; ; stalled++ {
-		// One job: the first source that has an offer ends the pass.
+		// One job: the first source that has a preface ends the pass.
 		result := f.share(ctx, f.sources(stalled, f.isBanned), 1, 1, func(l *link, _ int) (err error) {
-			found, root, err = f.askOffer(l)
+			found, root, err = f.askPreface(l)
 			return err
 		})
 		if result.done == 1 {
@@ -70,7 +70,7 @@ func (n *Node) stateSize() uint64 {
 	return view.Size()
 }
 
-func (f *fetch) askOffer(l *link) (*offer, *entry.Root, error) {
+func (f *fetch) askPreface(l *link) (*preface, *entry.Root, error) {
 	listed, err := ask(l, request{kind: askList}, readListing)
 	if err != nil {
 		return nil, nil, err
@@ -79,11 +79,11 @@ func (f *fetch) askOffer(l *link) (*offer, *entry.Root, error) {
 	if size <= f.stateSize() || f.givenUp[size] > 0 || size+freshEntries < listed.committed {
 		return nil, nil, fmt.Errorf("%w: it has no fresh snapshot", errRefused)
 	}
-	return f.askOfferAt(l, size)
+	return f.askPrefaceAt(l, size)
 }
 
-func (f *fetch) askOfferAt(l *link, size uint64) (*offer, *entry.Root, error) {
-	o, err := ask(l, request{kind: askOffer, size: size}, readOffer)
+func (f *fetch) askPrefaceAt(l *link, size uint64) (*preface, *entry.Root, error) {
+	o, err := ask(l, request{kind: askPreface, size: size}, readPreface)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,9 +95,9 @@ func (f *fetch) askOfferAt(l *link, size uint64) (*offer, *entry.Root, error) {
 	return o, root, err
 }
 
-// verify checks that an offer's base is committed on this ledger, and returns the root entry that it
+// verify checks that a preface's base is committed on this ledger, and returns the root entry that it
 // ends with.
-func (n *Node) verify(o *offer, size uint64) (*entry.Root, error) {
+func (n *Node) verify(o *preface, size uint64) (*entry.Root, error) {
 	if o.base.End() != size {
 		return nil, fmt.Errorf("the snapshot is at %d, not at %d", o.base.End(), size)
 	}

@@ -19,15 +19,15 @@ const (
 	// maxRewrites is how often in a row a pack is written in vain before the disk is given up on.
 	maxRewrites = 3
 
-	draftSuffix = ".draft"
+	unnamedSuffix = ".draft"
 )
 
-// errUnread means that a draft does not read back as it was written.
+// errUnread means that an unnamed pack does not read back as it was written.
 var errUnread = errors.New("a new file does not read back as it was written")
 
-// draft is a pack that is being written, under a name that nothing else has. It gets the name of a pack only once it
+// unnamedPack is a pack that is being written, under a name that nothing else has. It gets the name of a pack only once it
 // is whole, synced and read back.
-type draft struct {
+type unnamedPack struct {
 	*pack.Writer
 	archive  *archive
 	span     Span // the most that it will hold
@@ -53,35 +53,35 @@ func parseSpanName(name, suffix string) (span Span, ok bool) {
 // unusedName needs the naming lock.
 func (a *archive) unusedName(span Span, suffix string) string {
 	for {
-		name := spanName(span, a.draftName(), suffix)
-		if f, drafting := a.catalog.find(name); f == nil && !drafting {
+		name := spanName(span, a.unnamedName(), suffix)
+		if f, writing := a.catalog.find(name); f == nil && !writing {
 			return name
 		}
 	}
 }
 
-// newDraft begins a pack for a span within one segment. nodes has the tree's edge at its first position.
-func (a *archive) newDraft(span Span, nodes merkle.Nodes) (d *draft, err error) {
-	d = &draft{archive: a, span: span}
+// newUnnamedPack begins a pack for a span within one segment. nodes has the tree's edge at its first position.
+func (a *archive) newUnnamedPack(span Span, nodes merkle.Nodes) (d *unnamedPack, err error) {
+	d = &unnamedPack{archive: a, span: span}
 	if d.Writer, err = pack.NewWriter(a.Layout, d, span.First, nodes); err != nil {
 		return nil, err
 	}
 	a.naming.Lock()
-	d.name = a.unusedName(span, draftSuffix)
-	a.catalog.setDrafting(d.name, true)
+	d.name = a.unusedName(span, unnamedSuffix)
+	a.catalog.setWriting(d.name, true)
 	a.naming.Unlock()
 	if d.file, err = a.fs.Create(d.path(), vfs.WriteCategoryUnspecified); err != nil {
-		a.catalog.setDrafting(d.name, false)
+		a.catalog.setWriting(d.name, false)
 		return nil, a.fail(err)
 	}
 	return d, nil
 }
 
-func (d *draft) path() string { return d.archive.fs.PathJoin(d.archive.dir, d.name) }
+func (d *unnamedPack) path() string { return d.archive.fs.PathJoin(d.archive.dir, d.name) }
 
 // Write starts the bytes on their way to the disk at once, so that the sync has no pile to push out in
 // front of the log's syncs.
-func (d *draft) Write(b []byte) (int, error) {
+func (d *unnamedPack) Write(b []byte) (int, error) {
 	d.sum = crc32.Update(d.sum, crc32.IEEETable, b)
 	n, err := d.file.WriteAt(b, d.size)
 	if d.size += int64(n); err == nil {
@@ -94,7 +94,7 @@ func (d *draft) Write(b []byte) (int, error) {
 type bundles func(position uint64) (*pack.Bundle, error)
 
 // extend adds the bundles up to a position.
-func (d *draft) extend(end uint64, source bundles) error {
+func (d *unnamedPack) extend(end uint64, source bundles) error {
 	for d.End() < end {
 		b, err := source(d.End())
 		if err == nil && d.Add(b) >= archivePieceBytes {
@@ -107,8 +107,8 @@ func (d *draft) extend(end uint64, source bundles) error {
 	return nil
 }
 
-// finish returns once the draft is a whole pack on the disk, which ends in the root that nodes has there.
-func (d *draft) finish(nodes merkle.Nodes) (*file, error) {
+// finish returns once the unnamed pack is a whole pack on the disk, which ends in the root that nodes has there.
+func (d *unnamedPack) finish(nodes merkle.Nodes) (*file, error) {
 	a := d.archive
 	name, root, err := d.Finish()
 	if err == nil {
@@ -140,9 +140,9 @@ func (d *draft) finish(nodes merkle.Nodes) (*file, error) {
 	return &file{name: name.String(), path: a.fs.PathJoin(a.dir, name.String()), span: Span{name.First, name.End}, size: d.size, form: form}, err
 }
 
-// publish durably makes the draft a pack of the archive, which grows if the pack lies at its end. A file that has the
+// publish durably makes the unnamed pack a pack of the archive, which grows if the pack lies at its end. A file that has the
 // pack's name has the same bytes, or is damaged, so it gives way.
-func (d *draft) publish(nodes merkle.Nodes) (*file, error) {
+func (d *unnamedPack) publish(nodes merkle.Nodes) (*file, error) {
 	a := d.archive
 	f, err := d.finish(nodes)
 	if err != nil {
@@ -175,16 +175,16 @@ func (d *draft) publish(nodes merkle.Nodes) (*file, error) {
 }
 
 // leave stops writing, and leaves the file to be found like any other.
-func (d *draft) leave() {
+func (d *unnamedPack) leave() {
 	if d.file != nil {
 		d.file.Close() // Whatever counts has been synced.
 		d.file = nil
 	}
-	d.archive.catalog.setDrafting(d.name, false)
+	d.archive.catalog.setWriting(d.name, false)
 }
 
-// discard removes a draft that has not been published or left.
-func (d *draft) discard() {
+// discard removes an unnamed pack that has not been published or left.
+func (d *unnamedPack) discard() {
 	if d.file != nil {
 		_ = d.archive.fs.Remove(d.path()) // One that stays is found and removed later.
 		d.leave()
@@ -193,7 +193,7 @@ func (d *draft) discard() {
 
 // store adds a pack for a span within one segment. nodes has the tree around it, and is trusted.
 func (a *archive) store(span Span, nodes merkle.Nodes, source bundles, pace func(int) error) (f *file, err error) {
-	err = a.write(span, nodes, source, func(d *draft) (err error) {
+	err = a.write(span, nodes, source, func(d *unnamedPack) (err error) {
 		d.pace = pace
 		f, err = d.publish(nodes)
 		return err
@@ -201,10 +201,10 @@ func (a *archive) store(span Span, nodes merkle.Nodes, source bundles, pace func
 	return f, err
 }
 
-// write writes drafts of a span until one reads back, as end finds.
-func (a *archive) write(span Span, nodes merkle.Nodes, source bundles, end func(*draft) error) error {
+// write writes unnamed packs of a span until one reads back, as end finds.
+func (a *archive) write(span Span, nodes merkle.Nodes, source bundles, end func(*unnamedPack) error) error {
 	for range maxRewrites {
-		d, err := a.newDraft(span, nodes)
+		d, err := a.newUnnamedPack(span, nodes)
 		if err != nil {
 			return err
 		}
@@ -228,11 +228,11 @@ func (a *archive) storeWindow(w *window, span Span) error {
 	return nil
 }
 
-// keepUnproved durably stores some whole bundles of a window that may not be committed. They stay drafts, which count
+// keepUnproved durably stores some whole bundles of a window that may not be committed. They stay unnamed packs, which count
 // only once they have been checked against the tree, and go when packs hold their positions.
 func (a *archive) keepUnproved(w *window, span Span) error {
 	for _, piece := range span.cut(a.segmentHeight) {
-		if err := a.write(piece, w, w.bundle, func(d *draft) error {
+		if err := a.write(piece, w, w.bundle, func(d *unnamedPack) error {
 			_, err := d.finish(w)
 			if err == nil {
 				d.leave()

@@ -30,7 +30,7 @@ func newGapped(t *testing.T, sources map[string]quirks) (gapped, source *host) {
 	log[bytes.Index(log, []byte("key22"))] ^= 1
 	must(t, disk.ReplaceFile(fs, "data/ledger/2.log", log))
 	gapped = newHost(t, fs, people, newNetwork(t, source, sources))
-	if _, open := gapped.Ledger.Gap(); !open {
+	if _, open := gapped.Ledger.Rift(); !open {
 		t.Fatalf("the log has no gap, but %d entries; damaged is %t", gapped.Ledger.Size(), gapped.Ledger.Damaged())
 	}
 	return gapped, source

@@ -11,15 +11,15 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// ErrNoSource means that no peer gives the entries of a gap, though the others commit without this node.
+// ErrNoSource means that no peer gives the entries of a rift, though the others commit without this node.
 var ErrNoSource = errors.New("no peer has the entries that the log has lost")
 
-// PatchLog closes the ledger's gap with entries from its own archive, a peer or an export. No replica may be running.
+// PatchLog closes the ledger's rift with entries from its own archive, a peer or an export. No replica may be running.
 //
 // Giving up costs the node its stamp, and then only a working majority can confirm it. So it keeps asking
 // until it has seen such a majority at work for as long as patience, however long its peers take to start.
 func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
-	gap, _ := n.Ledger.Gap()
+	rift, _ := n.Ledger.Rift()
 	if n.Ledger.PatchFromArchive() == nil {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 		round, done := context.WithCancel(ctx)
 		for _, name := range followers {
 			asking.Go(func() {
-				entries, err := n.askGap(round, name, gap, &others)
+				entries, err := n.askRift(round, name, rift, &others)
 				patching.Lock()
 				defer patching.Unlock()
 				if err == nil && !patched {
@@ -65,7 +65,7 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 			return errors.Join(ErrNoSource, last)
 		case time.Since(complainedAt) >= complainEvery:
 			n.Log.Warn("no peer has given the entries that the log has lost; keep this node's data, and start the other nodes or give this one an export",
-				"first", gap.First, "end", gap.End, "last", last)
+				"first", rift.First, "end", rift.End, "last", last)
 			complainedAt = time.Now()
 		}
 		if !wake.Sleep(ctx, min(time.Duration(stalled+1)*retryPause, maxFillPause)) {
@@ -74,21 +74,21 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 	}
 }
 
-// PatchFrom closes the ledger's gap with entries from an export. Of the Node it needs only Ledger.
+// PatchFrom closes the ledger's rift with entries from an export. Of the Node it needs only Ledger.
 func (n *Node) PatchFrom(export Export) error {
-	gap, _ := n.Ledger.Gap()
-	entries, err := export.Entries(gap.First, gap.End)
+	rift, _ := n.Ledger.Rift()
+	entries, err := export.Entries(rift.First, rift.End)
 	if err == nil {
 		err = n.Ledger.Patch(entries)
 	}
 	if err != nil {
-		return fmt.Errorf("entries %d to %d of the export: %w", gap.First, gap.End-1, err)
+		return fmt.Errorf("entries %d to %d of the export: %w", rift.First, rift.End-1, err)
 	}
 	return nil
 }
 
-// askGap returns a span's entries from one peer, unchecked.
-func (n *Node) askGap(ctx context.Context, name string, gap ledger.Span, others *progressWatch) (entries [][]byte, err error) {
+// askRift returns a span's entries from one peer, unchecked.
+func (n *Node) askRift(ctx context.Context, name string, rift ledger.Span, others *progressWatch) (entries [][]byte, err error) {
 	l, err := n.dial(ctx, ctx, name)
 	if err != nil {
 		return nil, err
@@ -99,8 +99,8 @@ func (n *Node) askGap(ctx context.Context, name string, gap ledger.Span, others 
 		return nil, err
 	}
 	others.saw(name, listed.committed)
-	for rest := gap; rest.First < rest.End; {
-		h, err := ask(l, request{kind: askHistory, size: gap.End, span: rest}, readHistory)
+	for rest := rift; rest.First < rest.End; {
+		h, err := ask(l, request{kind: askHistory, size: rift.End, span: rest}, readHistory)
 		if err != nil {
 			return nil, err
 		}

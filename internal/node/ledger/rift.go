@@ -14,16 +14,16 @@ import (
 // what was lost, those entries are committed, and any peer can give them back. The node has then
 // forgotten nothing that it promised, so it keeps its stamp.
 //
-// Until that is done the ledger has a gap. It shows only what is committed before the gap, counts as
+// Until that is done the ledger has a rift. It shows only what is committed before the rift, counts as
 // damaged, and leaves the log's files as they are.
 
-// maxGapEntries is more than the log ever holds. A larger gap means that the base is an old copy.
-const maxGapEntries = 1 << 21
+// maxRiftEntries is more than the log ever holds. A larger rift means that the base is an old copy.
+const maxRiftEntries = 1 << 21
 
 var errPatched = errors.New("the ledger must be opened again, now that its log is patched")
 
-// gap is the first damage in a log whose end is sound.
-type gap struct {
+// rift is the first damage in a log whose end is sound.
+type rift struct {
 	scan     *scan
 	kept     uint64 // the committed size before it
 	after    *log   // the frames that follow it, up to any further damage
@@ -31,8 +31,8 @@ type gap struct {
 	patched  bool
 }
 
-// findGap returns nil if the log's end is in doubt, or no certificate covers what is lost.
-func (l *Ledger) findGap(s *scan, b *base) *gap {
+// findRift returns nil if the log's end is in doubt, or no certificate covers what is lost.
+func (l *Ledger) findRift(s *scan, b *base) *rift {
 	var runs []*log
 	for _, f := range s.frames {
 		if f.sequence <= l.log.tip.sequence {
@@ -45,38 +45,38 @@ func (l *Ledger) findGap(s *scan, b *base) *gap {
 	}
 	covered := func(run *log) bool {
 		c, first := run.tip.certificate, run.frames[0].first
-		return c != nil && c.Size >= max(first, l.Committed()) && c.Size <= run.tip.size && first <= l.Committed()+maxGapEntries
+		return c != nil && c.Size >= max(first, l.Committed()) && c.Size <= run.tip.size && first <= l.Committed()+maxRiftEntries
 	}
 	if last := len(runs) - 1; last < 0 || runs[last].tip.sequence < s.synced(b) || !covered(runs[last]) {
 		return nil
 	}
-	return &gap{scan: s, kept: l.Committed(), after: runs[slices.IndexFunc(runs, covered)]}
+	return &rift{scan: s, kept: l.Committed(), after: runs[slices.IndexFunc(runs, covered)]}
 }
 
-// Gap returns the committed entries that the log has lost, if it waits for them. The span begins at a
+// Rift returns the committed entries that the log has lost, if it waits for them. The span begins at a
 // bundle boundary, as Extract needs. It is for the ordered goroutine.
-func (l *Ledger) Gap() (Span, bool) {
-	if l.gap == nil {
+func (l *Ledger) Rift() (Span, bool) {
+	if l.rift == nil {
 		return Span{}, false
 	}
-	return Span{First: l.gap.kept &^ (l.BundleEntries() - 1), End: l.gap.after.frames[0].first}, true
+	return Span{First: l.rift.kept &^ (l.BundleEntries() - 1), End: l.rift.after.frames[0].first}, true
 }
 
-// Patch takes the entries of the Gap, and makes them durable if they lead to the root of this log's own
-// certificate. The ledger must then be closed and opened again, which may show a further gap. It is for
+// Patch takes the entries of the Rift, and makes them durable if they lead to the root of this log's own
+// certificate. The ledger must then be closed and opened again, which may show a further rift. It is for
 // the ordered goroutine.
 func (l *Ledger) Patch(entries [][]byte) error {
-	span, open := l.Gap()
-	if !open || l.gap.patched || uint64(len(entries)) != span.End-span.First {
-		return fmt.Errorf("%d entries do not fit a gap in the log", len(entries))
+	span, open := l.Rift()
+	if !open || l.rift.patched || uint64(len(entries)) != span.End-span.First {
+		return fmt.Errorf("%d entries do not fit what the log has lost", len(entries))
 	}
-	return l.patch(entries[l.gap.kept-span.First:])
+	return l.patch(entries[l.rift.kept-span.First:])
 }
 
 // PatchFromArchive is Patch with the records in the archive's own files. Those past the base do not count, but have
 // often reached the disk. It is for the ordered goroutine.
 func (l *Ledger) PatchFromArchive() error {
-	span, _ := l.Gap()
+	span, _ := l.Rift()
 	r := &reader{archive: l.archive}
 	edge, err := merkle.EdgeAt(l, span.First)
 	if err != nil {
@@ -101,30 +101,30 @@ func (l *Ledger) PatchFromArchive() error {
 	return l.Patch(entries)
 }
 
-// patchAlone closes a gap in which only frames without entries were lost, and tells whether it did.
+// patchAlone closes a rift in which only frames without entries were lost, and tells whether it did.
 func (l *Ledger) patchAlone() (bool, error) {
-	first := l.gap.after.frames[0].first
+	first := l.rift.after.frames[0].first
 	if first > l.Size() {
 		return false, nil
 	}
-	own, err := l.Read(min(first, l.gap.kept), first, math.MaxInt)
+	own, err := l.Read(min(first, l.rift.kept), first, math.MaxInt)
 	if err == nil {
-		l.Truncate(l.gap.kept)
+		l.Truncate(l.rift.kept)
 		err = l.patch(own)
 	}
 	if err != nil && l.failed() == nil {
-		// The entries before the gap are a tail that was discarded. If there are none, no peer can help.
-		if first <= l.gap.kept {
-			l.gap = nil
+		// The entries before the rift are a tail that was discarded. If there are none, no peer can help.
+		if first <= l.rift.kept {
+			l.rift = nil
 		}
 		return false, nil
 	}
 	return err == nil, err
 }
 
-// patch moves the base past the gap, given the entries from the commit up to the frames after it.
+// patch moves the base past the rift, given the entries from the commit up to the frames after it.
 func (l *Ledger) patch(entries [][]byte) error {
-	g := l.gap
+	g := l.rift
 	entries = slices.Clone(entries)
 	for _, f := range g.after.frames {
 		have := g.kept + uint64(len(entries))
@@ -157,13 +157,13 @@ func (l *Ledger) patch(entries [][]byte) error {
 	return nil
 }
 
-// DropGap gives up on the Gap, or on any other damage to the log. The ledger keeps what comes before it, and loses its
+// DropRift gives up on the Rift, or on any other damage to the log. The ledger keeps what comes before it, and loses its
 // stamp. The first Write does the same. It is for the ordered goroutine, until then.
-func (l *Ledger) DropGap() error {
+func (l *Ledger) DropRift() error {
 	if err := l.stopAwaiting(); err != nil {
 		return l.fail(err)
 	}
-	g := l.gap
+	g := l.rift
 	if g == nil && l.wreck.Load() == nil {
 		return nil
 	} else if g != nil && g.patched {
@@ -173,7 +173,7 @@ func (l *Ledger) DropGap() error {
 	defer l.upkeep.Unlock()
 	if g != nil {
 		l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", g.salvaged.size)
-		l.gap = nil
+		l.rift = nil
 		l.wreck.Store(&wreck{scan: g.scan, left: g.salvaged})
 	}
 	return l.salvage()
