@@ -34,6 +34,8 @@ type Action struct {
 	File       *document.Document
 	Amount     Amount       // of an amendment, in place of its Cap
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
+	// ForApproval files the event, whether or not the member demands approval. The event itself is then never signed by this key alone.
+	ForApproval bool
 
 	memory versionMemory
 	Blank  bool // an issue to bearer, as in NewBill
@@ -185,6 +187,9 @@ func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, e
 	write := e.Write()
 	if _, err := trade.ParseEvent(write); err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	if a.ForApproval {
+		return c.followInstruction(ctx, e, true)
 	}
 	return c.writeEvent(ctx, e, write)
 }

@@ -24,7 +24,7 @@ type dryRun struct {
 }
 
 // dryRunOf reads rows until the rules ask for no other. It reads them all again each time, so that they are of one state.
-func dryRunOf(ctx context.Context, c *Client, write entry.Write) (*dryRun, error) {
+func dryRunOf(ctx context.Context, c *Client, write entry.Write, forApproval bool) (*dryRun, error) {
 	keys := [][]byte{governance.RosterKey, rules.AppendReferenceKey(nil, c.profile.Name, write.Ref)}
 	trade.Keys(nil, write, func(key []byte) { keys = append(keys, slices.Clone(key)) })
 	for { // Each turn adds a key, and Get bounds their number.
@@ -36,7 +36,7 @@ func dryRunOf(ctx context.Context, c *Client, write entry.Write) (*dryRun, error
 		for i, key := range keys {
 			run.rows[string(key)] = state.Values[i]
 		}
-		run.verdict = run.judge(write, rules.Context{
+		run.verdict = run.judge(write, forApproval, rules.Context{
 			Position: state.Position + 1, Time: c.network.presentTime(state.Time), Member: c.profile.Name, Key: c.profile.WriterKeyNumber,
 		})
 		if len(run.lacking) == 0 {
@@ -46,7 +46,7 @@ func dryRunOf(ctx context.Context, c *Client, write entry.Write) (*dryRun, error
 	}
 }
 
-func (r *dryRun) judge(write entry.Write, by rules.Context) (verdict error) {
+func (r *dryRun) judge(write entry.Write, forApproval bool, by rules.Context) (verdict error) {
 	defer func() { // The rules stop a node on rows that they cannot have written. Here a row may be lacking, or a liar's.
 		if broken := recover(); broken != nil {
 			verdict = badRow(fmt.Errorf("%v", broken))
@@ -64,7 +64,9 @@ func (r *dryRun) judge(write entry.Write, by rules.Context) (verdict error) {
 		return rules.NotNow(trade.RuleApplyVersion, "version %d of apply is in force, and this program has the rules only up to version %d: upgrade it", roster.ApplyVersion, governance.MaxApplyVersion)
 	}
 	verdict = trade.Apply(r, by, roster, write)
-	if denial, ok := verdict.(*rules.Denial); !ok || denial.Rule != trade.RuleNeedsApproval { //nolint:errorlint // Apply wraps nothing
+	denial, denied := verdict.(*rules.Denial) //nolint:errorlint // Apply wraps nothing
+	r.needsApproval = denied && denial.Rule == trade.RuleNeedsApproval || forApproval && verdict == nil
+	if !r.needsApproval {
 		return verdict
 	}
 	id := trade.InstructionID(by.Member, write.Body())
@@ -75,9 +77,12 @@ func (r *dryRun) judge(write entry.Write, by rules.Context) (verdict error) {
 		}
 		return filed.notApproved()
 	}
+	if verdict == nil {
+		return nil
+	}
 	// What the approved write would do is what it would do if nobody demanded approval.
 	member, _ := roster.Member(by.Member)
-	r.needsApproval, member.Controls.NeedsApproval = true, nil
+	member.Controls.NeedsApproval = nil
 	return trade.Apply(r, by, roster, write)
 }
 

@@ -38,6 +38,8 @@ func (*unsentError) Error() string { return "a preview sends nothing" }
 // would not save or file the write, the error is the one that Do would give. It leaves out the leader's search for the
 // faults of version 1, which reads old entries.
 func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Preview, error) {
+	forApproval := a.ForApproval && trade.KindOf(a.Op) != trade.KindInstruction
+	a.ForApproval = false // so that the rules see the event, and not its filing
 	_, err := c.Do(context.WithValue(ctx, previewing{}, true), a, options...)
 	unsent, ok := errors.AsType[*unsentError](err)
 	if !ok {
@@ -52,7 +54,7 @@ func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Pre
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
 	ctx = context.WithValue(ctx, forWrite{}, true)
-	run, err := dryRunOf(ctx, c, write)
+	run, err := dryRunOf(ctx, c, write, forApproval)
 	if err != nil {
 		return nil, err
 	}

@@ -402,7 +402,7 @@ Receipts, the verifiers, exports and the monitor.
 Feeds, lists, the gateway, the console and the commands.
 
 - [Feeds left out events of a member's own bills](back-office/certify-missing-from-holders-feed.md)
-- ["Sign and file" saved a write outright (narrowed)](back-office/console-filing-saves.md)
+- ["Sign and file" saved a write outright](back-office/console-filing-saves.md)
 - [The next clerk at a browser could read a stored write](back-office/console-stores-in-the-clear.md)
 - [The verifier page and the console said things that were not so](back-office/console-screens.md)
 - [The list of credits left out drawings](back-office/credit-list-omits-drawings.md)

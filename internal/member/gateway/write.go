@@ -45,12 +45,13 @@ func (p *party) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Acting says in whose name an event of a bill or credit is written.
+// Acting says in whose name an event of a bill or credit is written, and whether it is only filed.
 type Acting struct {
-	For string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
+	For         string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
+	ForApproval bool   `json:"for_approval,omitempty" doc:"Only file the write for a second key to approve, even if your member does not demand that."`
 }
 
-func (n *Acting) actsFor() string { return n.For }
+func (n *Acting) act(a *client.Action) { a.For, a.ForApproval = n.For, n.ForApproval }
 
 // Versioned names a document, and the version that a write builds on.
 type Versioned struct {
@@ -131,8 +132,8 @@ func withAction[In any, Body filler[In], Out any](op entry.Op, serve func(*call,
 	return func(c *call, in *In) (*Out, error) {
 		a := client.Action{Event: trade.Event{Op: op}}
 		file, err := Body(in).fill(&a)
-		if acting, ok := any(in).(interface{ actsFor() string }); ok {
-			a.For = acting.actsFor()
+		if acting, ok := any(in).(interface{ act(*client.Action) }); ok {
+			acting.act(&a)
 		}
 		if err == nil && trade.NamesRef(op) && !a.HasVersion {
 			a.Ref, err = c.reference()

@@ -1,7 +1,10 @@
-# "Sign and file" saved a write outright (narrowed)
+# "Sign and file" saved a write outright
 
 The preview said "Signing only files it". The member then lifted its demand for a second key, the clerk pressed the button, and the bill passed to another bank with nobody's approval.
 The ledger was right to save it, but the clerk had agreed to less.
 
 A write does not say whether it expects to be filed. So the console now previews such a write again as the button is pressed, and asks anew if it needs no approval any more.
-That leaves the moment between the two calls. Closing that too would need a flag in the write, and so a rule.
+That left the moment between the two calls, and we first thought that closing it would need a flag in the write, and so a rule.
+
+That was wrong. A filing is a write of its own, which the rules take with or without a demand. The client had merely always tried the plain write first.
+With `Action.ForApproval` it signs only the filing, so nothing exists that could move the bill. The console's test now lifts the demand while the request is on its way.

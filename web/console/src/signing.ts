@@ -129,7 +129,9 @@ class Signing {
     dialog.show(this.description(), quiet("Waiting for the receipt…"));
     try {
       await keep(write);
-      const saved = await post<Saved>(write.path, write.body, write.ref);
+      // The member may lift its demand while this is on its way, and the clerk has agreed only to file it.
+      const body = preview.needs_approval ? { ...write.body, for_approval: true } : write.body;
+      const saved = await post<Saved>(write.path, body, write.ref);
       this.unsettled = false;
       this.showSaved(saved, preview);
     } catch (error) {

@@ -326,12 +326,13 @@ test("a clerk files, and a checker reads, cancels and approves", async () => {
   verify(await save(alice, "Download the receipt", network.dir), "--file", sample("bill.json"));
 });
 
-test("a clerk who agreed only to file a write is asked again if it needs no approval any more", async () => {
+test("a clerk who agreed only to file a write never saves it, though it needs no approval any more", async () => {
   const demand = (events: string) => network.as("shipper4", "member", "controls", "--needs-approval", events);
   network.as("shipper4", "member", "key", "add", join(network.dir, "second"));
   demand("bill.transfer");
   const id = issue("LIFTED", "shipper4");
-  const page = await clerk(await network.gateway("shipper4"), at("bill", id));
+  const gateway = await network.gateway("shipper4");
+  const page = await clerk(gateway, at("bill", id));
   await press(page, "Transfer");
   await fillIn(page, { "New holder": "bank2" });
   await sees(page, "Signing only files it.");
@@ -341,6 +342,16 @@ test("a clerk who agreed only to file a write is asked again if it needs no appr
   assert.equal(show("bill", id).holder, "shipper4");
   await press(page, "Sign and send");
   await sees(page, /^Saved\.$/);
+
+  demand("bill.transfer");
+  const late = issue("LIFTED-LATE", "shipper4");
+  const other = await clerk(gateway, at("bill", late));
+  await other.route("**/v1/bills/transfer", (route) => (demand("bill.issue"), route.continue()));
+  await press(other, "Transfer");
+  await fillIn(other, { "New holder": "bank2" });
+  await press(other, "Sign and file");
+  await sees(other, /filed as instruction|^Saved/);
+  assert.equal(show("bill", late).holder, "shipper4");
 });
 
 test("the console has a form for each of the gateway's events, and each has been used", async () => {
