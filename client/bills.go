@@ -29,7 +29,7 @@ func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) 
 // CheckBill tells whether a file is a bill's live document, given the receipt of its issue. The bill is
 // returned either way. A file that is not live is void, or else is that of a bill that is accomplished.
 func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Document, issue *receipt.Receipt) (bill *Bill, state trade.BillState, err error) {
-	proved, err := c.verifier.trust.Load().Verify(issue)
+	proved, err := c.verifier.Trust().Verify(issue)
 	if err != nil {
 		return nil, 0, errorf(Refused, "invalid", "the receipt is not valid: %v", err)
 	}

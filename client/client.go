@@ -19,6 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/dial"
+	"tidewater.example/tidewater/client/internal/session"
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
@@ -77,6 +80,10 @@ type Options struct {
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 }
 
+// Dial is the default of Options.Dial. It connects to a node, through the proxy that HTTPS_PROXY and NO_PROXY name
+// for it, if any. The proxy only carries bytes: the node's key is checked from end to end, as ever.
+func Dial(ctx context.Context, _, address string) (net.Conn, error) { return dial.Node(ctx, address) }
+
 // tick is the grain of every timeout that the client keeps for itself.
 const tick = 50 * time.Millisecond
 
@@ -89,12 +96,12 @@ type Client struct {
 	order      atomic.Pointer[receipt.Trust]
 	opened     time.Time
 
-	verifier   *verifier
+	verifier   *verifier.Verifier
 	network    network
 	writer     writer
 	gets       gets
 	boxes      sync.Pool // of remindedBox
-	session    session
+	session    session.Session
 	life       context.Context
 	end        context.CancelFunc
 	background sync.WaitGroup
@@ -151,7 +158,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 		}
 	}
 	c.order.Store(trust)
-	if err := errors.Join(c.openVerifier(trust), c.session.open(profile, trust, options)); err != nil {
+	if err := errors.Join(c.openVerifier(trust), c.openSession(trust)); err != nil {
 		return nil, err
 	}
 	c.life, c.end = context.WithCancel(context.Background())
@@ -172,7 +179,7 @@ func (c *Client) Close() (err error) {
 		c.writer.stop()
 		c.network.stop()
 		c.background.Wait()
-		err = c.session.close()
+		err = c.session.Close()
 	})
 	return err
 }
@@ -184,7 +191,7 @@ func (c *Client) Profile() *Profile { return c.profile }
 func (c *Client) Genesis() *governance.Genesis { return c.genesis }
 
 // Lineage returns the node sets as far as the client has verified them.
-func (c *Client) Lineage() receipt.Lineage { return c.verifier.trust.Load().Lineage() }
+func (c *Client) Lineage() receipt.Lineage { return c.verifier.Trust().Lineage() }
 
 // elapsed is the clock of all the client's waits. It is monotonic; the time of day plays no part.
 func (c *Client) elapsed() time.Duration { return time.Since(c.opened) }

@@ -13,7 +13,7 @@ const RulePastBase = "past-base"
 // ends before the query's From, the query is refused under RulePastBase. Resume, Feed and Spans pin their queries.
 func (c *Client) Pin(query Query) Query {
 	if query.pin == nil {
-		query.pin = newPin(era(c.verifier.trust.Load()))
+		query.pin = newPin(era(c.verifier.Trust()))
 	}
 	return query
 }
@@ -26,7 +26,7 @@ func newPin(era string) *atomic.Pointer[string] {
 
 // checkEra moves a query's pin up to the present, unless a recovery since has given up entries before its From.
 func (c *Client) checkEra(query Query) error {
-	trust := c.verifier.trust.Load()
+	trust := c.verifier.Trust()
 	if query.pin == nil || *query.pin.Load() == era(trust) {
 		return nil
 	}

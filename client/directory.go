@@ -22,14 +22,14 @@ const cacheFile = "network.json"
 // Directory returns the admitted nodes, verified from the genesis, after asking a node for its newest.
 // They are not behind the session.
 func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
-	seen := c.session.minSize()
+	seen := c.session.MinSize()
 	for more := true; more; {
 		call := c.network.directoryCall()
 		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true}, func(_ *link, body []byte) (err error) {
 			if more, err = c.network.learn(call, body); more || err != nil {
 				return err
 			}
-			if err := c.session.advance(seen, c.network.listedSize()); err != nil {
+			if err := c.session.Advance(seen, c.network.listedSize()); err != nil {
 				return protocol.Failf(protocol.CodeUnavailable, "its directory is behind: %v", err) // the call cannot tell it the session
 			}
 			return nil
@@ -63,7 +63,7 @@ func (w *network) directoryHash() merkle.Hash {
 	return w.hash
 }
 
-func (w *network) links() []entry.Link { return w.client.verifier.trust.Load().Lineage().Links }
+func (w *network) links() []entry.Link { return w.client.verifier.Trust().Lineage().Links }
 
 func (w *network) directoryCall() protocol.DirectoryCall {
 	return protocol.DirectoryCall{Held: len(w.links())}
@@ -139,11 +139,11 @@ func (w *network) extend(body []byte) (*protocol.DirectoryReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return reply, w.client.verifier.extend(reply.Links)
+	return reply, w.client.verifier.Extend(reply.Links)
 }
 
 func (w *network) verify(reply *protocol.DirectoryReply) (*governance.Directory, error) {
-	if err := w.client.verifier.checkInclusion(&reply.Root); err != nil {
+	if err := w.client.verifier.CheckInclusion(&reply.Root); err != nil {
 		return nil, err
 	}
 	return reply.Listed()
@@ -161,7 +161,7 @@ func (w *network) writeCache(p *Profile) error {
 
 // loadCache returns the profile's directory or, if it has no valid one, that of the genesis or the recovery order.
 func (w *network) loadCache() (*governance.Directory, uint64) {
-	trust := w.client.verifier.trust.Load()
+	trust := w.client.verifier.Trust()
 	if profile := w.client.profile; profile.Dir != "" {
 		body, _ := os.ReadFile(profile.path(cacheFile)) // a missing file does not parse
 		if reply, err := w.extend(body); err == nil {

@@ -31,7 +31,7 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, err
 	}
 	d, version := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}, bill.Version
-	if issue, err := c.verifier.trust.Load().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
+	if issue, err := c.verifier.Trust().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
 		d.Document = document.TransportText(parts.Document)
 	}
 	if parts.Certify {
@@ -48,7 +48,7 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, err
 	}
 	d.Lineage = c.Lineage().ForReceipt()
-	finding, err := d.Verify(c.verifier.trust.Load().Verify, dossier.Freshness{})
+	finding, err := d.Verify(c.verifier.Trust().Verify, dossier.Freshness{})
 	if err != nil && !errors.Is(err, document.ErrNotLive) {
 		return nil, nil, badRow(err)
 	}

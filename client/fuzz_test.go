@@ -37,7 +37,7 @@ func FuzzProofs(f *testing.F) {
 				}
 			}
 		}
-		if reply, err := protocol.ParseJSON[protocol.Inclusion](body); err == nil && c.verifier.checkInclusion(reply) == nil {
+		if reply, err := protocol.ParseJSON[protocol.Inclusion](body); err == nil && c.verifier.CheckInclusion(reply) == nil {
 			if believed = true; !bytes.Equal(reply.Entry, history[reply.Position]) {
 				t.Fatalf("a false entry verifies: %s", body)
 			}

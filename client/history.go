@@ -24,7 +24,7 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 
 // receiptAt also returns the key that signed a write, if the call asks for it. Unless checkKey is set, that is one node's word.
 func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
-	call.MinSize = min(c.session.minSize(), call.Position+1)
+	call.MinSize = min(c.session.MinSize(), call.Position+1)
 	m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, c.options.Node)}
 	first, err := hear(ctx, c, q, m)
 	reply, err := first.answer, failureFor(ctx, err)
@@ -55,7 +55,7 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 // certificate, verified. A newSize of 0 means that certificate's. The caller holds the roots, so it
 // checks the proof, with merkle.CheckConsistency.
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
-	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.minSize()}
+	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.MinSize()}
 	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true}
 	q.node = nodeFor(ctx, q.node)
 	m := proofMatter{c, call.MinSize}
@@ -82,11 +82,11 @@ type proofMatter struct {
 }
 
 func (m proofMatter) read(body []byte) (*protocol.ConsistencyReply, error) {
-	reply, err := m.client.verifier.checkConsistency(body)
+	reply, err := m.client.verifier.CheckConsistency(body)
 	if err != nil {
 		return nil, err
 	}
-	return reply, m.client.session.advance(m.minSize, reply.Certificate.Size)
+	return reply, m.client.session.Advance(m.minSize, reply.Certificate.Size)
 }
 
 func (proofMatter) agree(_ context.Context, a, b word[*protocol.ConsistencyReply]) (*protocol.ConsistencyReply, error) {
@@ -164,7 +164,7 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	if err := c.checkEra(query); err != nil {
 		return nil, err
 	}
-	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.session.minSize()}
+	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.session.MinSize()}
 	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
 	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
 	if query.From < page.minSize {
@@ -184,9 +184,9 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	}
 	span.Node = first.from.node.name
 	if query.Member != "" {
-		c.session.observe(span.Certificate.Size) // no later page is selected by an older roster
+		c.session.Observe(span.Certificate.Size) // no later page is selected by an older roster
 	} else if span.Next > query.From {
-		c.session.observe(span.Next)
+		c.session.Observe(span.Next)
 	}
 	if query.MarkLate {
 		if err := c.findLate(ctx, query.Node, span); err != nil {
@@ -203,7 +203,7 @@ func parseWithNoKeys(body []byte) (protocol.EventsReply, error) {
 
 func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) ([]Entry, error) {
 	certificate := reply.Certificate
-	if err := c.verifier.check(c.verifier.intern(certificate)); err != nil {
+	if err := c.verifier.Check(c.verifier.Intern(certificate)); err != nil {
 		return nil, err
 	}
 	if reply.Next < call.From || reply.Next > max(call.From, certificate.Size) {

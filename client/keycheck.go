@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -18,7 +19,7 @@ const secondPatience = time.Second
 
 // receiptMatter is the proof of one entry, and the key that signed it.
 type receiptMatter struct {
-	verifier *verifier
+	verifier *verifier.Verifier
 	position uint64
 }
 
@@ -30,7 +31,7 @@ func (m receiptMatter) read(body []byte) (*protocol.Inclusion, error) {
 	if reply.Position != m.position {
 		return nil, fmt.Errorf("it is for position %d, not %d", reply.Position, m.position)
 	}
-	return reply, m.verifier.checkInclusion(reply)
+	return reply, m.verifier.CheckInclusion(reply)
 }
 
 func (receiptMatter) agree(_ context.Context, a, b word[*protocol.Inclusion]) (*protocol.Inclusion, error) {

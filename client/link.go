@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -41,7 +42,7 @@ func (h hangUp) Error() string { return h.failure.Reason }
 type answer struct {
 	body        []byte
 	err         error // a *protocol.Failure, or one that wraps errLinkLost
-	certificate *certified
+	certificate *verifier.Certified
 	reminder    bool // it is no answer, and the call is still open
 	crowded     bool // its link has a long backlog of answers to come
 }
@@ -293,7 +294,7 @@ func (l *link) read() {
 }
 
 func (l *link) deliver() error {
-	var certificate *certified
+	var certificate *verifier.Certified
 	var abridger protocol.Abridger
 	for {
 		bytes, err := l.conn.ReadFrame()
@@ -314,7 +315,7 @@ func (l *link) deliver() error {
 				l.node.receivedAt.Store(int64(l.node.client.elapsed()))
 			}
 		case protocol.KindCertificate:
-			if certificate, err = l.node.client.verifier.parse(frame.Body); err != nil {
+			if certificate, err = l.node.client.verifier.Parse(frame.Body); err != nil {
 				return err
 			}
 			continue

@@ -82,7 +82,7 @@ func pageLimit(limit, most int) int {
 }
 
 func (c *Client) freshness(read Read) protocol.Freshness {
-	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.session.minSize(), read.MinPosition+1, read.MinPosition)}
+	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.session.MinSize(), read.MinPosition+1, read.MinPosition)}
 }
 
 // settled returns how to read rows that never change, and that the session covers, for an answer that was read as r says.

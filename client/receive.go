@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -67,7 +68,7 @@ func (f *flight) conclude(saved []Saved, reply *protocol.WriteReply, err error) 
 
 // verify proves every write that a reply calls saved. Each leaf is hashed from the client's own copy of
 // the body, so a node cannot pass off another write, nor another member's. It leaves no denial at a position that is not certified.
-func (f *flight) verify(reply *protocol.WriteReply, certificate *certified) ([]Saved, error) {
+func (f *flight) verify(reply *protocol.WriteReply, certificate *verifier.Certified) ([]Saved, error) {
 	if len(reply.Results) != len(f.Writes) {
 		return nil, fmt.Errorf("it has %d results for %d writes", len(reply.Results), len(f.Writes))
 	}
@@ -89,7 +90,7 @@ func (f *flight) verify(reply *protocol.WriteReply, certificate *certified) ([]S
 		if certificate == nil {
 			return nil, errors.New("the certificate is missing")
 		}
-		if err := c.verifier.check(certificate); err != nil {
+		if err := c.verifier.Check(certificate); err != nil {
 			return nil, err
 		}
 		if result.Outcome > protocol.Duplicate { // its size will enter the session

@@ -4,6 +4,7 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
@@ -22,7 +23,7 @@ type Recovery struct {
 
 // StoredSession returns the size of the ledger that a profile's session has seen under a trust. It asks no node.
 func StoredSession(p *Profile, trust *receipt.Trust) (uint64, error) {
-	return newSessionFolder(p, trust).visit(0)
+	return session.Stored(p.sessionPath(trust))
 }
 
 // Order returns what the client believes without a proof: the genesis, and the recovery order if one is installed.
@@ -52,10 +53,10 @@ func (c *Client) followOrders() {
 func (c *Client) takeUp(trust *receipt.Trust) {
 	position := installed.Position(trust)
 	c.order.Store(trust)
-	c.verifier.restart(trust)
+	c.verifier.Restart(trust)
 	c.network.relist(new(governance.Directory), position)
 	c.sleep(tick, nil)
-	seen := c.session.restart(c.profile, trust)
+	seen := c.session.Restart(c.profile.sessionPath(trust), trust.Order().Base.Size)
 	c.network.relist(installed.Directory(trust, c.genesis), position)
 	if c.options.Recovered != nil {
 		c.options.Recovered(Recovery{Position: position, PastBase: seen > position})

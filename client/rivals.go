@@ -19,8 +19,8 @@ func (c *Client) provedConflict(result *protocol.Result, body []byte) *Error {
 	if rival == nil || !protocol.AreRivals(rival.Entry, c.profile.Name, body) {
 		return nil
 	}
-	certificate := c.verifier.recentOf(rival.Size)
-	if certificate == nil || c.verifier.check(certificate) != nil ||
+	certificate := c.verifier.RecentOf(rival.Size)
+	if certificate == nil || c.verifier.Check(certificate) != nil ||
 		merkle.CheckInclusion(merkle.LeafHash(rival.Entry), rival.Position, certificate.Size, rival.Path, certificate.Root) != nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) askForRows(ctx context.Context, read Read, q question, m *rowsM
 		reply, err = agreed[rowsReply](ctx, c, q, m)
 	}
 	if err == nil {
-		c.session.observe(reply.Size)
+		c.session.Observe(reply.Size)
 	}
 	return reply, err
 }
@@ -76,7 +77,7 @@ func (m *rowsMatter) read(body []byte) (reply rowsReply, err error) {
 		reply.Size, reply.Time, reply.values = got.Size, got.Time, got.Values
 	}
 	if err == nil && reply.Size < m.minSize {
-		err = errBehindSession(m.minSize, reply.Size)
+		err = session.Behind(m.minSize, reply.Size)
 	}
 	return reply, err
 }

@@ -109,9 +109,9 @@ func (f *flight) carryOut(r ruling) {
 		c.background.Go(func() { f.confirm(doubted, order) })
 	}
 	if crowded {
-		c.session.store(certified) // which covers the replies that follow, so that they need not wait for the profile
+		c.session.Store(certified) // which covers the replies that follow, so that they need not wait for the profile
 	}
-	c.session.observe(seen)
+	c.session.Observe(seen)
 	deliver(outcomes)
 }
 

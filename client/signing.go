@@ -84,7 +84,7 @@ func (f *flight) sign() (err error) {
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)
 	}
-	ledger := c.verifier.trust.Load().ID()
+	ledger := c.verifier.Trust().ID()
 	if private, ok := key.(*sig.PrivateKey); ok {
 		f.request.Sign(ledger, private)
 		return nil

@@ -16,7 +16,7 @@ const sizePatience = time.Second
 // asked for its own only if the client has none, and reads that come together share that call.
 func (l *link) proveSize(ctx context.Context, size uint64) error {
 	c := l.node.client
-	proved := func() bool { return size <= max(c.session.seen.Load(), c.verifier.largest.Load()) }
+	proved := func() bool { return size <= max(c.session.Seen(), c.verifier.Largest()) }
 	if l.node.trusted || proved() {
 		return nil
 	}
@@ -33,7 +33,7 @@ func (l *link) proveSize(ctx context.Context, size uint64) error {
 	}
 	body, err := l.ask(ctx, protocol.KindConsistency, protocol.JSON(protocol.Consistency{MinSize: size}), false)
 	if err == nil {
-		_, err = c.verifier.checkConsistency(body)
+		_, err = c.verifier.CheckConsistency(body)
 	}
 	if err == nil && !proved() {
 		err = fmt.Errorf("it is from size %d, for which the node has no certificate", size)

@@ -84,7 +84,7 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 		})
 		if current || surveys == maxSurveys || ctx.Err() != nil {
 			status.countSigners()
-			status.judgeProtection(c.verifier.trust.Load().Lineage())
+			status.judgeProtection(c.verifier.Trust().Lineage())
 			return status, nil
 		}
 	}

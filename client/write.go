@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/merkle"
@@ -18,7 +19,7 @@ type Saved struct {
 
 	header, body []byte
 	path         []merkle.Hash // unless span has it
-	verifier     *verifier
+	verifier     *verifier.Verifier
 	certificate  *entry.Certificate
 	span         *merkle.Range // of the writes that its request saved, if they are several
 }
@@ -31,7 +32,7 @@ func (s *Saved) Receipt() *receipt.Receipt {
 	}
 	return &receipt.Receipt{
 		Position: s.Position, Entry: slices.Concat(s.header, s.body), Path: path,
-		Certificate: s.certificate, Lineage: s.verifier.trust.Load().Lineage(),
+		Certificate: s.certificate, Lineage: s.verifier.Trust().Lineage(),
 	}
 }
 

@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"errors"
@@ -34,7 +34,7 @@ func readAfterAPause(t *testing.T, dir string) {
 	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	go s.observe(7)
+	go s.Observe(7)
 	for visiting := false; !visiting; time.Sleep(time.Millisecond) {
 		s.folder.Load().mu.Lock()
 		visiting = s.folder.Load().present != nil
@@ -48,7 +48,7 @@ func readAfterAPause(t *testing.T, dir string) {
 		t.Fatal(err)
 	}
 	time.AfterFunc(patienceStep, func() { _, _ = os.ReadFile(pipe) })
-	if least := s.minSize(); least != 9 {
+	if least := s.MinSize(); least != 9 {
 		t.Errorf("a read asks for size %d, though the profile has 9", least)
 	}
 }

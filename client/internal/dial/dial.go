@@ -1,4 +1,5 @@
-package client
+// Package dial opens a client's TCP connections to nodes, directly or through an HTTP proxy.
+package dial
 
 import (
 	"bufio"
@@ -21,9 +22,8 @@ const maxProxyAnswer = 64 << 10
 // dialer remembers the nodes' addresses for all clients of the process.
 var dialer hedge.Dialer
 
-// Dial is the default of Options.Dial. It connects to a node, through the proxy that HTTPS_PROXY and NO_PROXY name
-// for it, if any. The proxy only carries bytes: the node's key is checked from end to end, as ever.
-func Dial(ctx context.Context, _, address string) (net.Conn, error) {
+// Node connects to an address, through the proxy that HTTPS_PROXY and NO_PROXY name for it, if any.
+func Node(ctx context.Context, address string) (net.Conn, error) {
 	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
 	switch {
 	case err != nil:

@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"errors"
@@ -8,13 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/files"
-	"tidewater.example/tidewater/receipt"
 )
 
 // profilePatience is how long the profile's disk may hold up a call. After that it counts as one that cannot be written.
@@ -23,22 +21,17 @@ const profilePatience, patienceStep = 2 * time.Second, 100 * time.Millisecond
 
 var errProfileStalls = fmt.Errorf("storing the session: the profile's disk has not answered for %v", profilePatience)
 
-// sessionFolder holds empty files named by certified sizes, of which the largest counts. Adding a name
+// folder holds empty files named by certified sizes, of which the largest counts. Adding a name
 // and then removing smaller ones never lowers that, so processes share a profile without a lock.
 //
 // One goroutine at a time visits it for all callers that wait, so that a disk which hangs holds only that one.
-type sessionFolder struct {
+type folder struct {
 	path    string
 	largest atomic.Uint64 // at the last visit
 
 	mu      sync.Mutex
 	present *visit // nil if no goroutine is at work
 	next    *visit // for callers that have come since that one began
-}
-
-// newSessionFolder returns a profile's folder for the time since a trust's recovery order, which gave out its sizes anew.
-func newSessionFolder(p *Profile, trust *receipt.Trust) *sessionFolder {
-	return &sessionFolder{path: p.path(strings.TrimSuffix("session-"+era(trust), "-"))}
 }
 
 type visit struct {
@@ -49,7 +42,7 @@ type visit struct {
 }
 
 // await returns after a visit that began after the call, and added size.
-func (f *sessionFolder) await(size uint64) error {
+func (f *folder) await(size uint64) error {
 	f.mu.Lock()
 	if f.next == nil {
 		f.next = &visit{done: make(chan struct{})}
@@ -79,12 +72,12 @@ func (f *sessionFolder) await(size uint64) error {
 }
 
 // begin needs f.mu.
-func (f *sessionFolder) begin() *visit {
+func (f *folder) begin() *visit {
 	f.present, f.next = f.next, nil
 	return f.present
 }
 
-func (f *sessionFolder) work(v *visit) {
+func (f *folder) work(v *visit) {
 	for v != nil {
 		var largest uint64
 		largest, v.err = f.visit(v.size)
@@ -97,7 +90,7 @@ func (f *sessionFolder) work(v *visit) {
 }
 
 // visit adds a name if it is new, removes all but the largest, and returns that.
-func (f *sessionFolder) visit(size uint64) (largest uint64, err error) {
+func (f *folder) visit(size uint64) (largest uint64, err error) {
 	if last := f.largest.Load(); size > last && os.Rename(f.name(last), f.name(size)) != nil {
 		if err = errors.Join(files.MakeDir(f.path), os.WriteFile(f.name(size), nil, 0o600)); err != nil {
 			err = fmt.Errorf("storing the session: %w", err)
@@ -113,11 +106,11 @@ func (f *sessionFolder) visit(size uint64) (largest uint64, err error) {
 	return largest, errors.Join(err, listErr)
 }
 
-func (f *sessionFolder) name(size uint64) string {
+func (f *folder) name(size uint64) string {
 	return filepath.Join(f.path, strconv.FormatUint(size, 10))
 }
 
-func (f *sessionFolder) list() ([]uint64, error) {
+func (f *folder) list() ([]uint64, error) {
 	all, err := os.ReadDir(f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading the session: %w", err)

@@ -1,8 +1,9 @@
-package client
+package session
 
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -10,9 +11,9 @@ import (
 	"tidewater.example/tidewater/internal/lab/effort"
 )
 
-func sessionIn(t *testing.T, dir string) *session {
-	s := new(session)
-	if err := s.open(&Profile{Dir: dir}, nil, Options{}); err != nil {
+func sessionIn(t *testing.T, dir string) *Session {
+	s := new(Session)
+	if err := s.KeepIn(filepath.Join(dir, "session")); err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -22,11 +23,11 @@ func TestEveryReadOfAProgramSeesWhatAnotherHasShown(t *testing.T) {
 	dir := t.TempDir()
 	writer, reader := sessionIn(t, dir), sessionIn(t, dir)
 	for size := uint64(1); size <= 500 && !t.Failed(); size++ {
-		writer.observe(size)
+		writer.Observe(size)
 		var reads sync.WaitGroup
 		for range 8 {
 			reads.Go(func() {
-				if least := reader.minSize(); least != size {
+				if least := reader.MinSize(); least != size {
 					t.Errorf("a read asks for size %d, after %d was shown", least, size)
 				}
 			})
@@ -43,16 +44,16 @@ func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	s.observe(7)
-	if s.observe(8); s.minSize() != 8 || !errors.Is(s.close(), errProfileStalls) {
-		t.Errorf("the session is at %d, and closes with %v", s.minSize(), s.close())
+	s.Observe(7)
+	if s.Observe(8); s.MinSize() != 8 || !errors.Is(s.Close(), errProfileStalls) {
+		t.Errorf("the session is at %d, and closes with %v", s.MinSize(), s.Close())
 	}
 	reader, err := os.Open(pipe)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	for s.close() != nil { // until the visit that hung has ended
+	for s.Close() != nil { // until the visit that hung has ended
 		continue
 	}
 	if _, err := os.Stat(s.folder.Load().name(8)); err != nil {

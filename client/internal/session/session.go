@@ -1,0 +1,96 @@
+// Package session keeps the largest size of the ledger that a client has seen, so that none of its reads goes back.
+// Programs that use one profile share their session through a folder in it.
+package session
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"tidewater.example/tidewater/client/internal/rising"
+)
+
+// Session is the largest size that an answer has shown. A certificate, a trusted node or two members' nodes vouch for it. It is
+// in the profile before that answer is given, since the caller may show it to another program at once, or
+// end without closing its client.
+//
+// The zero Session is a new one that stores nothing. It is safe for concurrent use.
+type Session struct {
+	off    bool
+	seen   rising.Size
+	folder atomic.Pointer[folder] // nil if nothing is stored
+}
+
+// TurnOff makes the session take any answer. Call it before any other method.
+func (s *Session) TurnOff() { s.off = true }
+
+// Seen returns the largest size that this program has seen or read from the folder.
+func (s *Session) Seen() uint64 { return s.seen.Load() }
+
+// Stored returns the size that a session's folder holds.
+func Stored(path string) (uint64, error) { return (&folder{path: path}).visit(0) }
+
+// KeepIn goes on from the session in a folder, which need not exist, and stores the session there from now on.
+func (s *Session) KeepIn(path string) error {
+	folder := &folder{path: path}
+	stored, err := folder.visit(0)
+	folder.largest.Store(stored)
+	s.folder.Store(folder)
+	s.seen.Raise(stored)
+	return err
+}
+
+// Restart takes the session back to at most the base of a recovery order, and returns what it had seen.
+// A stored session moves to the folder at path.
+func (s *Session) Restart(path string, baseSize uint64) (seen uint64) {
+	seen = s.MinSize()
+	if s.seen.Store(min(seen, baseSize)); s.folder.Load() != nil {
+		_ = s.KeepIn(path) // Close reports a profile that cannot be written
+	}
+	return seen
+}
+
+// MinSize returns the least size that may answer a call which begins now.
+func (s *Session) MinSize() uint64 {
+	if s.folder.Load() == nil {
+		return s.seen.Load()
+	}
+	_ = s.folder.Load().await(0) // another program may have shown all that is stored
+	return max(s.seen.Load(), s.folder.Load().largest.Load())
+}
+
+// Advance moves the session to an answer's size, and refuses an answer that would take it backward.
+func (s *Session) Advance(minSize, size uint64) error {
+	if size < minSize {
+		return Behind(minSize, size)
+	}
+	s.Observe(size)
+	return nil
+}
+
+// Behind returns the error for an answer from a smaller size than the session has seen.
+func Behind(minSize, size uint64) error {
+	return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
+}
+
+func (s *Session) Observe(size uint64) {
+	if !s.off {
+		s.Store(size)
+		s.seen.Raise(size)
+	}
+}
+
+// Store sees to it that the profile has at least this certified size. A profile that cannot be written
+// must not cost a saved write its receipt, so only Close reports that.
+func (s *Session) Store(size uint64) {
+	if s.folder.Load() != nil && size > s.folder.Load().largest.Load() {
+		_ = s.folder.Load().await(size)
+	}
+}
+
+// Close reports whether the profile lacks some of the session, after a last attempt.
+func (s *Session) Close() error {
+	if seen := s.seen.Load(); s.folder.Load() != nil && seen > s.folder.Load().largest.Load() {
+		return s.folder.Load().await(seen)
+	}
+	return nil
+}
