@@ -72,6 +72,7 @@ func Behind(minSize, size uint64) error {
 	return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
 }
 
+// Observe raises the session to a size, and returns once the folder has it too.
 func (s *Session) Observe(size uint64) {
 	if !s.off {
 		s.Store(size)

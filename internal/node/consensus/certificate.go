@@ -161,7 +161,7 @@ func (c *Core) commitTo(p *checkpoint, certificate *entry.Certificate) {
 	c.log.Commit(certificate)
 	c.commit, c.commitTerm, c.certificate, c.effects.Committed = p.Size, p.root.Term, certificate, true
 	c.committedRoster = p.roster
-	c.refusingSince, c.committedAt = 0, c.clock.now
+	c.dater.refusingSince, c.committedAt = 0, c.clock.now
 	c.clock.committed(p.root.Time, c.standing.hasSigned)
 	c.disk.committed(p.Size, c.clock.now, c.timing.Heartbeat)
 

@@ -22,7 +22,6 @@ type clock struct {
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
 	lastAgreed              entry.Time // and the one that this node judged dates by at its last commit
-	leap                    leap
 }
 
 func (k *clock) advance(reading Now) {

@@ -61,8 +61,7 @@ type Core struct {
 	span      time.Duration // the round trip to the farthest voter; 0 while one has never answered
 
 	surge surge
-
-	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
+	dater dater
 
 	catchUp      catchUp
 	forage       forage
@@ -121,6 +120,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	}
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
 	c.peers = peers{own: c.name, clock: &c.clock, timing: c.timing, links: map[string]*link{}}
+	c.dater = dater{log: log, clock: &c.clock, peers: &c.peers, timing: c.timing, eventf: c.eventf}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset}
 	c.clock.lastAgreed = c.clock.offsetOf(log.Time())

@@ -27,6 +27,18 @@ const (
 	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
 
+// dater chooses the dates of a leader's entries, and judges those of the entries that a follower is sent.
+type dater struct {
+	log    Log
+	clock  *clock
+	peers  *peers
+	timing Timing
+	eventf func(format string, args ...any)
+
+	leap          leap
+	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
+}
+
 // leap is the wait before ledger time crosses a long pause. Every node counts it, so that a new leader need not begin anew.
 type leap struct {
 	from   entry.Time // the log's time, which stays while the wait lasts; 0 if there is no pause
@@ -40,14 +52,14 @@ type leap struct {
 //
 // Each set of a transition is weighed by itself, and the earlier one counts. Two minorities can be most of
 // the voters of both sets together.
-func (c *Core) compareClocks() {
-	k, roster := &c.clock, c.log.Roster()
+func (d *dater) compareClocks(leads bool) {
+	k, roster := d.clock, d.log.Roster()
 	early, late := entry.Time(math.MaxInt64), entry.Time(math.MaxInt64)
 	for _, set := range setsOf(roster) {
 		// The latest time that a majority of the set is known to have reached is the median once every clock is
 		// known; the median of only some could be a minority's. A follower judges by the later median of those
 		// that it knows, so that it refuses no date which a leader could fairly have chosen.
-		if offsets := c.peers.knownOffsets(&set); len(offsets) > 0 {
+		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
 			early, late = min(early, offsets[max(0, len(offsets)-set.Majority())]), min(late, offsets[len(offsets)/2])
 			if len(offsets) < min(3, set.Majority()) {
 				late = min(late, k.lateMedian) // the later of two clocks is one voter's word
@@ -57,39 +69,39 @@ func (c *Core) compareClocks() {
 	if late == math.MaxInt64 {
 		return // it is no voter, and hears none
 	}
-	informed := quorum(roster, c.peers.knowsClock)
+	informed := quorum(roster, d.peers.knowsClock)
 	if !informed {
 		early = min(early, k.earlyMedian) // so few clocks may slow time down, but not move it on
 	}
 	k.earlyMedian, k.lateMedian = early, late
-	if informed || c.leaps() {
-		c.watchLeap()
+	if informed || d.leaps() {
+		d.watchLeap(leads)
 	}
 }
 
 // medianTime is the latest time that a majority is known to have reached.
-func (c *Core) medianTime() entry.Time { return c.clock.earlyMedian.Add(c.clock.reading.Elapsed) }
+func (d *dater) medianTime() entry.Time { return d.clock.earlyMedian.Add(d.clock.reading.Elapsed) }
 
 // undated is how far the voters' clocks are past the log.
-func (c *Core) undated() time.Duration { return between(c.log.Time(), c.medianTime()) }
+func (d *dater) undated() time.Duration { return between(d.log.Time(), d.medianTime()) }
 
-func (c *Core) leaps() bool { return c.undated() > longestPause && c.log.Time() >= undatedBefore }
+func (d *dater) leaps() bool { return d.undated() > longestPause && d.log.Time() >= undatedBefore }
 
-func (c *Core) watchLeap() {
-	l, undated := &c.clock.leap, c.undated()
-	if !c.leaps() {
+func (d *dater) watchLeap(leads bool) {
+	l, undated := &d.leap, d.undated()
+	if !d.leaps() {
 		*l = leap{}
 		return
 	}
-	if l.from != c.log.Time() { // a node that was only behind has waited for another pause than this
-		*l = leap{from: c.log.Time(), seenAt: c.clock.now}
+	if l.from != d.log.Time() { // a node that was only behind has waited for another pause than this
+		*l = leap{from: d.log.Time(), seenAt: d.clock.now}
 	}
 	months := float64(undated) / float64(month)
-	wait := min(c.timing.JumpWait, time.Duration(max(leastLeapWait, leapWaitForAMonth*months*months))*time.Second)
-	l.wait = max(0, wait-c.clock.since(l.seenAt))
-	if c.leading != nil && l.wait > 0 && !l.logged {
+	wait := min(d.timing.JumpWait, time.Duration(max(leastLeapWait, leapWaitForAMonth*months*months))*time.Second)
+	l.wait = max(0, wait-d.clock.since(l.seenAt))
+	if leads && l.wait > 0 && !l.logged {
 		l.logged = true
-		c.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", undated.Round(time.Hour), l.wait.Round(time.Second))
+		d.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", undated.Round(time.Hour), l.wait.Round(time.Second))
 	}
 }
 
@@ -100,25 +112,25 @@ func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
 	if l := c.peers.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.peers.knowsClock(c.leader()) {
 		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(idleRootAfter)).Add(c.timing.MaxAhead)
-		return max(c.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
+		return max(c.dater.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
 	}
-	return c.ledgerTime()
+	return c.dater.ledgerTime()
 }
 
 // medianToTell is the time that a ping passes on, or 0.
-func (c *Core) medianToTell() uint64 {
-	if c.leaps() || c.medianTime() < undatedBefore {
+func (d *dater) medianToTell() uint64 {
+	if d.leaps() || d.medianTime() < undatedBefore {
 		return 0
 	}
-	return uint64(c.medianTime())
+	return uint64(d.medianTime())
 }
 
 // ledgerTime is the date for the leader's next entry.
-func (c *Core) ledgerTime() entry.Time {
-	if c.clock.leap.wait > 0 {
-		return c.log.Time()
+func (d *dater) ledgerTime() entry.Time {
+	if d.leap.wait > 0 {
+		return d.log.Time()
 	}
-	return max(c.log.Time(), c.medianTime())
+	return max(d.log.Time(), d.medianTime())
 }
 
 // latestFair is the offset of this node's own clock or of the voters' median, whichever is later.
@@ -138,20 +150,20 @@ func (k *clock) committed(date entry.Time, hasSigned bool) {
 // An entry that the leader has inherited from an earlier term may be committed, so it can never drop that. It was
 // dated by that term's clocks, which may be gone, so those count too. If it is too late even by them, voters that lack
 // it are given time to elect one of their own. If they have not, the ledger cannot go on without it.
-func (c *Core) checkDate(date entry.Time, inherited bool) error {
-	k := &c.clock
+func (d *dater) checkDate(date entry.Time, inherited bool, leader string) error {
+	k := d.clock
 	offset := k.latestFair()
 	if inherited {
 		offset = max(offset, k.lastAgreed)
 	}
-	if date <= c.log.Time() || date <= offset.Add(k.reading.Elapsed+c.timing.MaxAhead) {
+	if date <= d.log.Time() || date <= offset.Add(k.reading.Elapsed+d.timing.MaxAhead) {
 		return nil
 	}
-	if c.refusingSince == 0 {
-		c.refusingSince = k.now
+	if d.refusingSince == 0 {
+		d.refusingSince = k.now
 	}
-	if inherited && k.since(c.refusingSince) > 10*c.timing.ElectionTimeout && c.secondHolder(date) {
-		c.eventf("taking an entry that is dated %v, since nothing has committed without it", date)
+	if inherited && k.since(d.refusingSince) > 10*d.timing.ElectionTimeout && d.secondHolder(date, leader) {
+		d.eventf("taking an entry that is dated %v, since nothing has committed without it", date)
 		return nil
 	}
 	return fmt.Errorf("it is dated %v, but this node's clock says %v", date, k.reading.Wall)
@@ -160,11 +172,11 @@ func (c *Core) checkDate(date entry.Time, inherited bool) error {
 // secondHolder tells whether a voter of another member than the leader's says that its log has reached a date, or needs not say so. The
 // wait alone proves nothing, since a dishonest node can keep the others from electing anyone. In a set that bears such a
 // node, every majority has two holders of a saved entry.
-func (c *Core) secondHolder(date entry.Time) bool {
-	roster := c.log.Roster()
-	leader, listed := roster.Directory().Node(c.following.leader)
-	for name := range c.otherVoters() {
-		if holder, _ := roster.Directory().Node(name); listed && holder.Owner != leader.Owner && c.peers.link(name).logTime >= date {
+func (d *dater) secondHolder(date entry.Time, leaderName string) bool {
+	roster := d.log.Roster()
+	leader, listed := roster.Directory().Node(leaderName)
+	for name := range voters(roster) {
+		if holder, _ := roster.Directory().Node(name); listed && name != d.peers.own && holder.Owner != leader.Owner && d.peers.link(name).logTime >= date {
 			return true
 		}
 	}
@@ -180,12 +192,12 @@ type ClockHealth struct {
 	LedgerAhead time.Duration // of this node's clock
 }
 
-func (c *Core) clockHealth() ClockHealth {
-	h := ClockHealth{Jump: c.clock.wall.doubted(), PastMembers: c.clock.check.held}
-	if wait := c.clock.leap.wait; wait > 0 && (c.leading != nil || c.leader() == "") { // a follower may just be behind
-		h.Leap, h.LeapWait = c.undated(), wait
+func (d *dater) clockHealth(follows bool) ClockHealth {
+	h := ClockHealth{Jump: d.clock.wall.doubted(), PastMembers: d.clock.check.held}
+	if wait := d.leap.wait; wait > 0 && !follows { // a follower may just be behind
+		h.Leap, h.LeapWait = d.undated(), wait
 	}
-	if ahead := between(c.clock.reading.Wall, c.log.Time()); ahead > c.timing.MaxAhead {
+	if ahead := between(d.clock.reading.Wall, d.log.Time()); ahead > d.timing.MaxAhead {
 		h.LedgerAhead = ahead
 	}
 	return h

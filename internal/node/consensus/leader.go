@@ -62,7 +62,7 @@ func (c *Core) becomeLeader(proof *entry.Election) {
 	if last := c.leading.byName[c.election.lastLeader]; last != nil {
 		last.failedAt = c.clock.now // what cost it the lead would make it a poor relay
 	}
-	c.compareClocks()
+	c.dater.compareClocks(c.leading != nil)
 	c.appendRoot(proof) // adopts the unsigned tail
 }
 
@@ -74,7 +74,7 @@ func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
-	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.clock.leap.wait > 0 || c.awaitsMembers() {
+	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.dater.leap.wait > 0 || c.dater.awaitsMembers() {
 		return ErrBusy
 	}
 	return nil
@@ -85,7 +85,7 @@ func (c *Core) unsyncedFull() bool { return c.tail.appended-c.disk.bytes > 4*c.l
 
 // Date is the ledger time for the requests of a batch, which one call of Takes has let in. Time sets its clock.
 // The owner appends them to the log itself, and reports each unit to Appended.
-func (c *Core) Date() entry.Time { return c.ledgerTime() }
+func (c *Core) Date() entry.Time { return c.dater.ledgerTime() }
 
 // lead is the leader's part of Ready.
 func (c *Core) lead() {
@@ -123,7 +123,7 @@ func (c *Core) heartbeat() {
 	}
 	c.hurryLaggards()
 	c.chooseSpares()
-	c.compareClocks()
+	c.dater.compareClocks(c.leading != nil)
 	c.beginTransition()
 	if c.reconsiderLead(); c.leading != nil {
 		l.beat(Stalled.when(c.stalled()) | Excused.when(l.excused))

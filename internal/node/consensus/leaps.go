@@ -29,20 +29,20 @@ func (x *crossCheck) read(own, ledger, members entry.Time, heard bool) entry.Tim
 const hearMembersFor = time.Second
 
 // wouldLeap tells whether the leader's next date is far past the time that the ledger has kept.
-func (c *Core) wouldLeap() bool {
-	k := &c.clock
-	return between(k.check.steady, k.offsetOf(c.ledgerTime())) > longestStepOfWall && c.log.Time() >= undatedBefore
+func (d *dater) wouldLeap() bool {
+	k := d.clock
+	return between(k.check.steady, k.offsetOf(d.ledgerTime())) > longestStepOfWall && d.log.Time() >= undatedBefore
 }
 
 // awaitsMembers tells whether a write must wait, since it would make a leap before the members can have told their clocks.
-func (c *Core) awaitsMembers() bool { return c.clock.now < hearMembersFor && c.wouldLeap() }
+func (d *dater) awaitsMembers() bool { return d.clock.now < hearMembersFor && d.wouldLeap() }
 
 // rootDate is the date for the leader's next root entry. That makes no leap in the node's first hour, so
 // that clocks can be set while no member is connected. A write makes the leap, also one that a rule
 // turns down for a date that has passed, and that has asked for this root entry.
-func (c *Core) rootDate() entry.Time {
-	if c.clock.now < c.timing.JumpWait && !c.leading.rootAsked && c.wouldLeap() {
-		return c.log.Time()
+func (d *dater) rootDate(asked bool) entry.Time {
+	if d.clock.now < d.timing.JumpWait && !asked && d.wouldLeap() {
+		return d.log.Time()
 	}
-	return c.ledgerTime()
+	return d.ledgerTime()
 }

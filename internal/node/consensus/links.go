@@ -66,7 +66,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts)
 	c.send(name, &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
-		Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
+		Clock: c.clock.reading.Wall, Size: c.dater.medianToTell(), Starting: c.starting(),
 	})
 }
 
@@ -81,7 +81,7 @@ func (c *Core) onPong(from string, m *Message) {
 	c.considerForaging(from, m)
 	c.peers.heardClock(from, m)
 	c.peers.noteDelay(from, sample)
-	c.compareClocks()
+	c.dater.compareClocks(c.leading != nil)
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
 	if sample -= c.clock.waited(m); sample < 0 || sample > c.timing.ElectionTimeout || m.Nonce == (entry.Nonce{}) {
@@ -123,7 +123,7 @@ func (c *Core) onPing(from string, m *Message) {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
 	}
 	c.peers.link(from).median, c.peers.link(from).medianAt = entry.Time(m.Size), c.clock.now
-	c.compareClocks()
+	c.dater.compareClocks(c.leading != nil)
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}

@@ -120,7 +120,7 @@ func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
 	f, parts, position := c.following, unit.Parts(), c.log.Size()
 	if !anyDate {
 		inherited := !relayed && c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
-		if err := c.checkDate(parts.Time, inherited); err != nil {
+		if err := c.dater.checkDate(parts.Time, inherited, f.leader); err != nil {
 			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
 			return RefusedDate, err
 		}
