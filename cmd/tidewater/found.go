@@ -54,7 +54,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 				return err
 			}
 		}
-		charter, err := founding.Draft(*name, rules, cards)
+		charter, err := founding.NewCharter(*name, rules, cards)
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// WriteChecked writes and syncs a file that others may read, and reads it back from the disk. It is for a draft whose
+// WriteChecked writes and syncs a file that others may read, and reads it back from the disk. It is for a temporary file whose
 // caller will delete the only other copy. A crash can leave a part of the content, and the name is not synced.
 func WriteChecked(path string, content []byte) error {
 	f, err := os.Create(path)

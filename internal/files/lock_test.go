@@ -73,14 +73,14 @@ func TestChangesUnderTheLockOfANameAllCount(t *testing.T) {
 	}
 }
 
-func TestTheDraftOfAKilledProgramIsNotUsedAgain(t *testing.T) {
+func TestTheTemporaryFileOfAKilledProgramIsNotUsedAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "receipt")
 	killed, err := LockName(path, 0o644)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, _ = killed.draft.WriteString("the start of a long receipt")
-	outsider, err := os.Open(killed.draft.Name())
+	_, _ = killed.temp.WriteString("the start of a long receipt")
+	outsider, err := os.Open(killed.temp.Name())
 	if killed.release(); err != nil {
 		t.Fatal(err)
 	}
@@ -92,6 +92,6 @@ func TestTheDraftOfAKilledProgramIsNotUsedAgain(t *testing.T) {
 	stored, _ := os.ReadFile(path)
 	seen, _ := io.ReadAll(outsider)
 	if all, _ := os.ReadDir(filepath.Dir(path)); err != nil || string(stored) != "salt" || strings.Contains(string(seen), "salt") || len(all) != 1 {
-		t.Errorf("got %v; %v hold %q, and the old draft %q", err, all, stored, seen)
+		t.Errorf("got %v; %v hold %q, and the old temporary file %q", err, all, stored, seen)
 	}
 }

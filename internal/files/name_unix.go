@@ -15,12 +15,12 @@ import (
 
 // Name is the lock on the name of a file that is about to be read and replaced, and may not exist yet.
 //
-// The lock is on the file's next draft, whose name all programs agree on. That is open for writing, so the lock also keeps
+// The lock is on the file's next temporary file, whose name all programs agree on. That is open for writing, so the lock also keeps
 // out the other machines that use a share. And a bulk issue makes no second file for each receipt.
 type Name struct {
 	path    string
 	mode    os.FileMode
-	draft   *os.File
+	temp    *os.File
 	release func() // nil once the lock has ended
 }
 
@@ -31,15 +31,15 @@ func LockName(path string, mode os.FileMode) (*Name, error) {
 		return nil, err
 	}
 	sum := sha256.Sum256([]byte(strings.ToLower(filepath.Base(path)))) // The name may be as long as any can be, and its case may not count.
-	draft := filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", draftPrefix, sum))
+	temp := filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", tempPrefix, sum))
 	for {
-		file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+		file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 		isOthers := errors.Is(err, fs.ErrExist)
 		if isOthers {
-			if file, err = os.OpenFile(draft, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); errors.Is(err, fs.ErrNotExist) {
+			if file, err = os.OpenFile(temp, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err != nil {
-				return nil, fmt.Errorf("writing %s, another program's draft is in the way: %w", path, err)
+				return nil, fmt.Errorf("writing %s, another program's temporary file is in the way: %w", path, err)
 			}
 		} else if err != nil {
 			return nil, fmt.Errorf("writing %s: %w", path, errors.Unwrap(err))
@@ -47,18 +47,18 @@ func LockName(path string, mode os.FileMode) (*Name, error) {
 		release, err := lockAndOwn(file)
 		if err != nil {
 			if !isOthers && !errors.Is(err, ErrLocked) {
-				_ = os.Remove(draft) // One that stays does no harm.
+				_ = os.Remove(temp) // One that stays does no harm.
 			}
 			return nil, &fs.PathError{Op: "lock", Path: path, Err: errors.Unwrap(err)}
 		}
 		held, _ := file.Stat() // Without either, no file is the same.
-		named, _ := os.Lstat(draft)
+		named, _ := os.Lstat(temp)
 		switch {
 		case !os.SameFile(held, named): // Its holder has renamed or removed it since it was opened here.
 		case isOthers: // Its program was killed. It is not used again, since its owner or mode may let others read it.
-			err = os.Remove(draft)
+			err = os.Remove(temp)
 		default:
-			leaveToOwner(draft)
+			leaveToOwner(temp)
 			return &Name{path, mode, file, release}, nil
 		}
 		if release(); err != nil {
@@ -70,13 +70,13 @@ func LockName(path string, mode os.FileMode) (*Name, error) {
 // Replace is the package's Replace for the locked name. It ends the lock.
 func (n *Name) Replace(content []byte) error {
 	defer n.Unlock()
-	if err := fill(n.draft, content, n.mode); err != nil {
+	if err := fill(n.temp, content, n.mode); err != nil {
 		return err
 	}
-	if err := os.Rename(n.draft.Name(), n.path); err != nil {
+	if err := os.Rename(n.temp.Name(), n.path); err != nil {
 		return err
 	}
-	n.release() // The draft's name may be the next holder's already, so Unlock must not remove it.
+	n.release() // The temporary file's name may be the next holder's already, so Unlock must not remove it.
 	n.release = nil
 	return SyncDir(filepath.Dir(n.path))
 }
@@ -84,7 +84,7 @@ func (n *Name) Replace(content []byte) error {
 // Unlock ends the lock, if Replace has not.
 func (n *Name) Unlock() {
 	if n.release != nil {
-		_ = os.Remove(n.draft.Name()) // The next holder removes one that stays.
+		_ = os.Remove(n.temp.Name()) // The next holder removes one that stays.
 		n.release()
 		n.release = nil
 	}

@@ -33,8 +33,8 @@ func CreateOnce(path string, content []byte) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return publish(path, content, 0o600, func(draft, path string) error {
-		if err := os.Link(draft, path); !errors.Is(err, fs.ErrExist) {
+	return publish(path, content, 0o600, func(temp, path string) error {
+		if err := os.Link(temp, path); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		return nil
@@ -53,35 +53,35 @@ func WriteKeyText(path string, text []byte) error {
 	return nil
 }
 
-// publish syncs a draft beside path, has name give it that name, and syncs the folder.
-func publish(path string, content []byte, mode os.FileMode, name func(draft, path string) error) error {
+// publish syncs a temporary file beside path, has name give it that name, and syncs the folder.
+func publish(path string, content []byte, mode os.FileMode, name func(temp, path string) error) error {
 	dir := filepath.Dir(path)
-	draft, err := os.OpenFile(filepath.Join(dir, draftPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	temp, err := os.OpenFile(filepath.Join(dir, tempPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
-		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err)) // without the draft's random name
+		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err)) // without the temporary file's random name
 	}
-	defer os.Remove(draft.Name())
-	leaveToOwner(draft.Name())
-	if err := errors.Join(fill(draft, content, mode), draft.Close()); err != nil {
+	defer os.Remove(temp.Name())
+	leaveToOwner(temp.Name())
+	if err := errors.Join(fill(temp, content, mode), temp.Close()); err != nil {
 		return err
 	}
-	if err := name(draft.Name(), path); err != nil {
+	if err := name(temp.Name(), path); err != nil {
 		return err
 	}
 	return SyncDir(dir)
 }
 
-// fill gives a draft, which was made with the mode, its content.
-func fill(draft *os.File, content []byte, mode os.FileMode) error {
-	_ = draft.Chmod(mode) // This only undoes the umask, and some shares have no modes.
-	_, err := draft.Write(content)
-	return errors.Join(err, draft.Sync())
+// fill gives a temporary file, which was made with the mode, its content.
+func fill(temp *os.File, content []byte, mode os.FileMode) error {
+	_ = temp.Chmod(mode) // This only undoes the umask, and some shares have no modes.
+	_, err := temp.Write(content)
+	return errors.Join(err, temp.Sync())
 }
 
-const draftPrefix = ".new-"
+const tempPrefix = ".new-"
 
-// IsDraft tells whether a name is one that this package leaves behind if its program is killed.
-func IsDraft(name string) bool { return strings.HasPrefix(name, draftPrefix) }
+// IsTemporary tells whether a name is one that this package leaves behind if its program is killed.
+func IsTemporary(name string) bool { return strings.HasPrefix(name, tempPrefix) }
 
 // replaceable returns the name that a replacement of path must take.
 func replaceable(path string) (string, error) {

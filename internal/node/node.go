@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,7 +98,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, nodedir.LockFile))
+	lock, err := home.Lock()
 	if err != nil {
 		return fmt.Errorf("node %s seems to be running already: %w", home.Settings.Name, err)
 	}

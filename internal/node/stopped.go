@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,7 +21,7 @@ func holdStopped(dir string) (_ *node, release func() error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, nodedir.LockFile))
+	lock, err := home.Lock()
 	if err != nil {
 		return nil, nil, fmt.Errorf("node %s %w (%w)", home.Settings.Name, errRunning, err)
 	}

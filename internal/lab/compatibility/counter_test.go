@@ -14,7 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/node/platform"
 )
 
-func TestACounterOf030KeepsItsTrustAndItsReach(t *testing.T) {
+func TestACounterOf030KeepsItsTrustAndItsExtent(t *testing.T) {
 	home := must(nodedir.Load(filepath.Join(unpack(t, stored030), "net/nodes/n1")))
 	stamp := must(ledger.PeekStamp(vfs.Default, filepath.Join(home.DataDir, "ledger"), ledger.Options{}))
 	for range 2 {

@@ -79,10 +79,10 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 	}
 	defer func() {
 		for _, node := range takers {
-			_ = os.RemoveAll(draftOf(node))
+			_ = os.RemoveAll(tempOf(node))
 		}
 	}()
-	if err := copyFolder(source.DataDir, draftOf(source)); err != nil {
+	if err := copyFolder(source.DataDir, tempOf(source)); err != nil {
 		return nil, err
 	}
 	var u *uploader
@@ -101,11 +101,11 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 	return result, handOut(source, takers, u)
 }
 
-// extend adds the entries to a node's draft. The uploader may be nil.
+// extend adds the entries to a node's temporary folder. The uploader may be nil.
 func extend(ctx context.Context, node *nodedir.Node, u *uploader, newWriter func(*datadir.Data) (*writer, error)) (*Result, error) {
 	var w *writer
 	var before uint64
-	err := withData(node, draftOf(node), func(data *datadir.Data) (err error) {
+	err := withData(node, tempOf(node), func(data *datadir.Data) (err error) {
 		before = data.Ledger.Size()
 		if w, err = newWriter(data); err != nil {
 			return err
@@ -128,13 +128,13 @@ func extend(ctx context.Context, node *nodedir.Node, u *uploader, newWriter func
 	return &Result{Size: w.history.Size(), Added: w.history.Size() - before}, nil
 }
 
-// skipUploaded has the draft's ledger go on from where its state is, as a joiner's does from a snapshot. The full packs stay holes.
+// skipUploaded has the temporary folder's ledger go on from where its state is, as a joiner's does from a snapshot. The full packs stay holes.
 func skipUploaded(node *nodedir.Node, w *writer, u *uploader) error {
 	_, base := u.split()
 	if err := ledger.Rebase(vfs.Default, w.Folder.LedgerDir(), w.Folder.Ledger, base); err != nil {
 		return err
 	}
-	return withData(node, draftOf(node), func(data *datadir.Data) error {
+	return withData(node, tempOf(node), func(data *datadir.Data) error {
 		if err := u.fill(data.Ledger); err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func skipUploaded(node *nodedir.Node, w *writer, u *uploader) error {
 	})
 }
 
-func draftOf(node *nodedir.Node) string { return node.DataDir + ".generated" }
+func tempOf(node *nodedir.Node) string { return node.DataDir + ".generated" }
 
 // withData opens a data folder, and brings its state up to the end of its ledger.
 func withData(node *nodedir.Node, dir string, use func(*datadir.Data) error) error {
@@ -180,12 +180,12 @@ func newest(nodes []*nodedir.Node) (best *nodedir.Node, term uint64, err error) 
 	return best, term, nil
 }
 
-// handOut gives every node a copy of the source's draft, under a stamp that its own counter accepts.
+// handOut gives every node a copy of the source's temporary folder, under a stamp that its own counter accepts.
 func handOut(source *nodedir.Node, nodes []*nodedir.Node, u *uploader) error {
 	var copies errgroup.Group
 	for _, node := range nodes {
 		if node != source {
-			copies.Go(func() error { return copyFolder(draftOf(source), draftOf(node)) })
+			copies.Go(func() error { return copyFolder(tempOf(source), tempOf(node)) })
 		}
 	}
 	if err := copies.Wait(); err != nil {
@@ -202,7 +202,7 @@ func handOut(source *nodedir.Node, nodes []*nodedir.Node, u *uploader) error {
 			return err
 		}
 		defer os.RemoveAll(old)
-		if err := errors.Join(os.Rename(draftOf(node), node.DataDir), disk.SyncDir(vfs.Default, filepath.Dir(node.DataDir))); err != nil {
+		if err := errors.Join(os.Rename(tempOf(node), node.DataDir), disk.SyncDir(vfs.Default, filepath.Dir(node.DataDir))); err != nil {
 			return err
 		}
 	}
@@ -218,7 +218,7 @@ func stamp(node *nodedir.Node, u *uploader) error {
 	if err = errors.Join(err, counter.Close()); err != nil {
 		return err
 	}
-	return withData(node, draftOf(node), func(data *datadir.Data) error {
+	return withData(node, tempOf(node), func(data *datadir.Data) error {
 		if u != nil {
 			if err := u.rely(node, data.Ledger); err != nil {
 				return err

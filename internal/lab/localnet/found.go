@@ -77,7 +77,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	if err != nil {
 		return err
 	}
-	charter, err := founding.Draft("local", governance.DefaultRules(), cards)
+	charter, err := founding.NewCharter("local", governance.DefaultRules(), cards)
 	if err != nil {
 		return err
 	}

@@ -71,20 +71,20 @@ func (w *world) planRecovery(survivors, fresh set, base io.Writer) (plan *recove
 	genesis := w.consortium.Genesis
 	trust, err := installed.Founding(genesis)
 	must(err)
-	draft := recovery.Inputs{Genesis: genesis, Trust: cmp.Or(w.machines[len(w.machines)-1].order, trust), Pool: new(pool.Pool), Now: epoch.Add(w.now)}
+	inputs := recovery.Inputs{Genesis: genesis, Trust: cmp.Or(w.machines[len(w.machines)-1].order, trust), Pool: new(pool.Pool), Now: epoch.Add(w.now)}
 	for id := range survivors.ids() {
 		l, err := ledger.Open(w.machines[id].disk.fs, ledgerDir, ledger.Tiny())
 		must(err)
-		must(draft.Pool.AddLedger(nameOf(id), l))
+		must(inputs.Pool.AddLedger(nameOf(id), l))
 		if l.Size() > 0 {
 			tips = append(tips, w.recordOf(l, l.Size()))
 		}
 	}
-	draft.Nodes = func(*governance.Roster) ([]governance.Admission, error) {
+	inputs.Nodes = func(*governance.Roster) ([]governance.Admission, error) {
 		return w.consortium.ChangeNodes(fresh.names(), nil).Nodes.Add, nil
 	}
-	plan, err = draft.Plan(context.Background(), base)
-	if len(draft.Pool.Logs) > 0 && !errors.Is(err, recovery.ErrHole) {
+	plan, err = inputs.Plan(context.Background(), base)
+	if len(inputs.Pool.Logs) > 0 && !errors.Is(err, recovery.ErrHole) {
 		must(err)
 	}
 	return plan, tips

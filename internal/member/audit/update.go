@@ -189,7 +189,7 @@ func claim(dir string) error {
 	}
 	if others, err := os.ReadDir(dir); err != nil {
 		return err
-	} else if slices.ContainsFunc(others, func(e os.DirEntry) bool { return e.Name() != "lost+found" && !files.IsDraft(e.Name()) }) {
+	} else if slices.ContainsFunc(others, func(e os.DirEntry) bool { return e.Name() != "lost+found" && !files.IsTemporary(e.Name()) }) {
 		return fmt.Errorf("%s is neither empty nor an export: name a new folder", dir)
 	}
 	return files.WriteJSON(marker, unfinished{})

@@ -2,7 +2,7 @@
 // step reads the secrets of at most one member, and only public files pass between them:
 //
 //  1. Each makes its keys and its nodes' (NewMember, NewNode), and sends out their cards.
-//  2. Anyone gathers the cards into a charter (Draft).
+//  2. Anyone gathers the cards into a charter (NewCharter).
 //  3. Each reads the charter and signs it (Sign).
 //  4. Anyone gathers the signatures into the genesis (Assemble).
 //  5. Each installs the genesis (InstallInProfile, InstallInNode).

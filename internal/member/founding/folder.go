@@ -79,7 +79,7 @@ func checkUnused(dir, what string) error {
 func clearUnfinished(dir string) error {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if slices.Contains(identity, e.Name()) || files.IsDraft(e.Name()) {
+		if slices.Contains(identity, e.Name()) || files.IsTemporary(e.Name()) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
 		}
 	}

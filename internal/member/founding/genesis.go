@@ -20,8 +20,8 @@ import (
 // earlierReleases are the code versions that cannot run a new ledger. A report does not say what its release supports.
 var earlierReleases = []string{"0.1.0", "0.2.0", "0.3.0"}
 
-// Draft gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
-func Draft(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {
+// NewCharter gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
+func NewCharter(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {
 	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules, ApplyVersion: governance.MaxApplyVersion}
 	for _, card := range cards {
 		switch {

@@ -112,7 +112,7 @@ func (n *NamedTokens) List() ([]NamedToken, error) {
 		return all, nil
 	}
 	for _, file := range found {
-		if name, isToken := strings.CutSuffix(file.Name(), ".json"); isToken && !files.IsDraft(name) {
+		if name, isToken := strings.CutSuffix(file.Name(), ".json"); isToken && !files.IsTemporary(name) {
 			token, err := n.load(name)
 			if err != nil {
 				return nil, err

@@ -114,7 +114,7 @@ func (s *scene) inputs(voters []string, files ...string) *recovery.Inputs {
 	return d
 }
 
-// plan returns a draft's plan as its readers get it, and the base.
+// plan returns the plan of some inputs as its readers get it, and the base.
 func (s *scene) plan(d *recovery.Inputs) (*recovery.Plan, []byte) {
 	var base bytes.Buffer
 	return must(recovery.ParsePlan(must(d.Plan(s.t.Context(), &base)).Marshal())), base.Bytes()

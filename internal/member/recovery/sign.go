@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -224,7 +222,7 @@ func (s *Signer) checkDeclared(p *Plan, declared []string) error {
 
 // holdStopped keeps a node from starting until the result is closed.
 func holdStopped(n *nodedir.Node) (io.Closer, error) {
-	lock, err := vfs.Default.Lock(filepath.Join(n.Dir, nodedir.LockFile))
+	lock, err := n.Lock()
 	if err != nil {
 		return nil, fmt.Errorf("node %s seems to be running: stop it first (%w)", n.Settings.Name, err)
 	}

@@ -95,15 +95,15 @@ func Overwrite(file vfs.File, data []byte, offset int64) error {
 
 // ReplaceFile durably gives a file new contents. A crash leaves either the old or the new.
 func ReplaceFile(fs vfs.FS, path string, data []byte) error {
-	draft := path + ".new"
-	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	temp := path + ".new"
+	file, err := fs.Create(temp, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(Overwrite(file, data, 0), file.Close()); err != nil {
 		return err
 	}
-	if err := fs.Rename(draft, path); err != nil {
+	if err := fs.Rename(temp, path); err != nil {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))

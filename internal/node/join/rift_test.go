@@ -38,7 +38,7 @@ func newGapped(t *testing.T, sources map[string]quirks) (gapped, source *host) {
 
 var falseHistory = quirks{history: func(h history) { h.stretch.Entries[len(h.stretch.Entries)-1] = []byte("x") }}
 
-func TestAGapIsPatchedByTheSourceThatIsRight(t *testing.T) {
+func TestARiftIsPatchedByTheSourceThatIsRight(t *testing.T) {
 	gapped, source := newGapped(t, map[string]quirks{"bad": falseHistory, "good": {}})
 	must(t, gapped.PatchLog(t.Context(), 0))
 	if gapped.reopen(); gapped.Ledger.Damaged() || gapped.Ledger.Root() != source.Ledger.Root() {
@@ -46,7 +46,7 @@ func TestAGapIsPatchedByTheSourceThatIsRight(t *testing.T) {
 	}
 }
 
-func TestAGapIsGivenUpOnlyWhileTheOthersCommit(t *testing.T) {
+func TestARiftIsGivenUpOnlyWhileTheOthersCommit(t *testing.T) {
 	effort.Medium(t)
 	t.Parallel()
 	gapped, source := newGapped(t, map[string]quirks{"bad": falseHistory})
@@ -66,13 +66,13 @@ func TestAGapIsGivenUpOnlyWhileTheOthersCommit(t *testing.T) {
 	}
 }
 
-func TestAGapThatNoPeerFillsIsPatchedFromAnExport(t *testing.T) {
+func TestARiftThatNoPeerFillsIsPatchedFromAnExport(t *testing.T) {
 	gapped, source := newGapped(t, nil)
 	gapped.OpenExport = func() (Export, error) { return forged{Ledger: source.Ledger, position: math.MaxUint64}, nil }
 	gapped.checkPatched(source)
 }
 
-func TestAGapIsPatchedFromTheNodesOwnArchive(t *testing.T) {
+func TestARiftIsPatchedFromTheNodesOwnArchive(t *testing.T) {
 	gapped, source := newGapped(t, nil)
 	for _, path := range disktest.Files(t, source.folder.FS, "data/ledger/archive") { // as if the crash had spared them
 		data, err := disk.ReadFile(source.folder.FS, path)

@@ -31,7 +31,7 @@ func TestASnapshotCostsNoEntryThatTheNodeHadSigned(t *testing.T) {
 	signer.join(peer, snapshot)
 
 	signer.keep()
-	eventually(t, "the history, with no draft left", func() bool {
+	eventually(t, "the history, with no unnamed pack left", func() bool {
 		must(t, signer.Ledger.Inspect())
 		names, err := signer.folder.FS.List(signer.folder.LedgerDir() + "/archive")
 		must(t, err)

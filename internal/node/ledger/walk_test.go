@@ -219,7 +219,7 @@ func (w *walk) putBack(f shelved, cut int) (finish func()) {
 	return func() { must(w.t, errors.Join(disk.Overwrite(file, f.data[cut:], int64(cut)), file.Close())) }
 }
 
-// count returns the bundles of which any disk has a sound record. Drafts promise nothing.
+// count returns the bundles of which any disk has a sound record. Unnamed packs promise nothing.
 func (w *walk) count() map[uint64]bool {
 	all, held := slices.Clone(w.shelf), map[uint64]bool{}
 	for _, path := range w.paths() {

@@ -16,10 +16,13 @@ package nodedir
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -33,6 +36,10 @@ const GenesisFile = "genesis.json"
 
 // LockFile is the name of the file that a process locks while it uses the node's folder.
 const LockFile = "lock"
+
+// Lock keeps every other process from using the node's folder, until the result is closed. It never waits.
+// It is a POSIX record lock, and not that of package files, since a running node of any release must be kept out.
+func (n *Node) Lock() (io.Closer, error) { return vfs.Default.Lock(n.path(LockFile)) }
 
 const (
 	settingsFile   = "node.json"

@@ -58,15 +58,15 @@ func decodeEarlier(data []byte, place uint64) (v value) {
 	return v
 }
 
-// draft returns the folder into which the counter's file is moved, and which then takes that file's name.
-func (c *Counter) draft() string { return c.home + ".moving" }
+// tempFolder returns the folder into which the counter's file is moved, and which then takes that file's name.
+func (c *Counter) tempFolder() string { return c.home + ".moving" }
 
 // earlierFile returns where the file of release 0.2.0 or 0.3.0 is, given what has the counter's name, if anything.
 //
 // A crash in the middle of the move leaves the name free, and such a release then begins a new counter there. The file that
 // was moved still knows all that the node has promised, unless the node has signed or voted under the new one.
 func (c *Counter) earlierFile(named os.FileInfo) (string, error) {
-	moved := c.fs.PathJoin(c.draft(), valueFile)
+	moved := c.fs.PathJoin(c.tempFolder(), valueFile)
 	if named == nil || named.Size() == 0 {
 		return moved, nil
 	}
@@ -89,14 +89,14 @@ func (c *Counter) makeHome(named os.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.MakeDir(c.fs, c.draft()); err != nil {
+	if err := disk.MakeDir(c.fs, c.tempFolder()); err != nil {
 		return err
 	}
 	if file == c.home {
-		if err := c.fs.Rename(c.home, c.fs.PathJoin(c.draft(), valueFile)); err != nil {
+		if err := c.fs.Rename(c.home, c.fs.PathJoin(c.tempFolder(), valueFile)); err != nil {
 			return err
 		}
-		if err := disk.SyncDir(c.fs, c.draft()); err != nil {
+		if err := disk.SyncDir(c.fs, c.tempFolder()); err != nil {
 			return err
 		}
 	} else if named != nil {
@@ -104,7 +104,7 @@ func (c *Counter) makeHome(named os.FileInfo) error {
 			return err
 		}
 	}
-	return c.fs.Rename(c.draft(), c.home)
+	return c.fs.Rename(c.tempFolder(), c.home)
 }
 
 // inheritance is the value of a counter of release 0.1.0. That release named a counter after its node alone, and

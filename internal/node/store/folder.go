@@ -22,7 +22,7 @@ const (
 	pinPrefix    = "pin-"
 	partPrefix   = "part-"
 	tableSuffix  = ".table"
-	draftSuffix  = ".new"
+	tempSuffix   = ".new"
 )
 
 // folder is what a Store and a Builder share: a locked folder of tables.

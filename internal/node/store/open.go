@@ -68,7 +68,7 @@ func (s *Store) recover(names []string, open map[uint64]*table) error {
 	for _, name := range names {
 		if size, isPin := nameNumber(pinPrefix, name); isPin {
 			err = s.recoverPin(name, size, open)
-		} else if name == buildName || strings.HasPrefix(name, partPrefix) || strings.HasSuffix(name, draftSuffix) {
+		} else if name == buildName || strings.HasPrefix(name, partPrefix) || strings.HasSuffix(name, tempSuffix) {
 			if err = s.removeFile(name); err == nil && name == buildName {
 				err = s.sync() // no Builder may take this store for its own
 			}

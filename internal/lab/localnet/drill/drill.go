@@ -105,7 +105,7 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 	if err != nil {
 		return nil, err
 	}
-	draft := recovery.Inputs{Genesis: n.Genesis, Trust: trust, Now: entry.TimeOf(time.Now())}
+	inputs := recovery.Inputs{Genesis: n.Genesis, Trust: trust, Now: entry.TimeOf(time.Now())}
 	for _, node := range n.survivors() {
 		if its, err := installed.Trust(node.Dir, n.Genesis); err == nil && its.Fingerprint() == trust.Fingerprint() {
 			sources = append(sources, node.Dir)
@@ -113,16 +113,16 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 	}
 	for _, profile := range n.Profiles() { // A recovery may have been cut short.
 		if earlier, _ := recovery.LastSigned(profile); earlier != nil && earlier.Fingerprint() != trust.Fingerprint() {
-			draft.Earlier = append(draft.Earlier, earlier)
+			inputs.Earlier = append(inputs.Earlier, earlier)
 		}
 	}
-	if draft.Pool, err = pool.Open(ctx, n.Genesis, trust, append(sources, n.Profiles()...)...); err != nil {
+	if inputs.Pool, err = pool.Open(ctx, n.Genesis, trust, append(sources, n.Profiles()...)...); err != nil {
 		return nil, err
 	}
-	defer draft.Pool.Close()
+	defer inputs.Pool.Close()
 	before := n.Nodes()
-	draft.Nodes = n.replaceVoters
-	plan, err := draft.Save(ctx, dir)
+	inputs.Nodes = n.replaceVoters
+	plan, err := inputs.Save(ctx, dir)
 	for _, name := range n.Nodes() {
 		if err != nil && !slices.Contains(before, name) {
 			_ = os.RemoveAll(n.NodeDir(name))
