@@ -25,6 +25,7 @@ func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
 
 // Likewise for code version 0.2.0.
 func TestVersion2WritesTheRowsThatItAlwaysDid(t *testing.T) {
+	effort.Medium(t)
 	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 2, 2 }, 2, "3ba67f0687fe28247cef532aed27eb6d9f23a6581d73d0613bb6419620e734e5")
 }
 

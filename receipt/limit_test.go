@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/receipt"
 )
 
 // Only the files' sizes matter here, so one link stands for all. The vectors show how a lineage that omits links is verified.
 func TestAReceiptCanBeReadHoweverLongItsLineage(t *testing.T) {
+	effort.Medium(t)
 	h := found(1)
 	r := h.receipt(1, h.change(h.nextSet("n1", "n2", "n3", "n5"), "n1", "n2", "n3"))
 	link, size := r.Lineage.Links[0], len(r.Marshal())

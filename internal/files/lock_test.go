@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func TestALockKeepsOthersOutUntilItIsReleased(t *testing.T) {
@@ -38,6 +40,7 @@ func TestALockKeepsOthersOutUntilItIsReleased(t *testing.T) {
 }
 
 func TestChangesUnderTheLockOfANameAllCount(t *testing.T) {
+	effort.Medium(t)
 	const programs, changes = 4, 25
 	dir := t.TempDir()
 	names := []string{filepath.Join(dir, "count"), filepath.Join(dir, "link")}

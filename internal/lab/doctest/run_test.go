@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,6 +40,9 @@ var runnablePages = []string{
 	"docs/tutorial.md",
 }
 
+// firstPages are those that a new user follows. A plain 'go test' runs only these.
+var firstPages = []string{"README.md", "docs/tutorial.md", "docs/founding.md", "docs/trade.md", "docs/gateway.md", "docs/governance.md", "docs/auditing.md"}
+
 // prelude stands in for what a page does to build or test the checkout: scripts/check-release tries that for real.
 const prelude = `set -euo pipefail
 go() {
@@ -55,6 +59,9 @@ func TestShellBlocksRun(t *testing.T) {
 	effort.Medium(t)
 	for _, name := range runnablePages {
 		t.Run(name, func(t *testing.T) {
+			if !slices.Contains(firstPages, name) {
+				effort.Long(t)
+			}
 			t.Parallel()
 			page := readFile(t, name)
 			commands := script(page)

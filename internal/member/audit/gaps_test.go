@@ -85,6 +85,7 @@ func TestAnExportGoesOnPastLostRangesAndFillsThemLater(t *testing.T) {
 }
 
 func TestAGapMaySwallowATileOfHashesOfHashes(t *testing.T) {
+	effort.Medium(t)
 	l, dir := found().grow("A", 1<<16+600), t.TempDir()
 	l.lost = lose(0, 1<<16+300)
 	l.checkGaps(t, dir)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -113,6 +114,7 @@ func TestAuditNamesThePositionOfTampering(t *testing.T) {
 }
 
 func TestAuditFindsDamageToEachFile(t *testing.T) {
+	effort.Medium(t)
 	l, dir := found().grow("A", 600), t.TempDir()
 	l.export(t, dir)
 	for name, content := range contents(dir) {
@@ -191,6 +193,7 @@ func TestAuditHoldsTheLineageToTheLedger(t *testing.T) {
 
 // Changes stay in memory until a root entry, so an export with its root entries cut out must not be replayed to its end.
 func TestAuditGivesUpOnALongRunWithNoRootEntry(t *testing.T) {
+	effort.Medium(t)
 	l, dir, value := found(), t.TempDir(), make([]byte, trade.MaxValueSize)
 	for i := range maxUnrootedBytes/len(value) + 1 {
 		l.write("bank1", trade.PutRecord("key", uint64(i), value, false))

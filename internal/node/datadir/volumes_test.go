@@ -249,6 +249,7 @@ func TestALateVolumeThatAnEarlierReleaseListedIsWaitedFor(t *testing.T) {
 }
 
 func TestAPartWithNoVolumeOfItsOwnIsNeverWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range datadir.Parts()[:3] {
 		config := bound(t, "state")
 		if part == "." {
@@ -274,6 +275,7 @@ func TestAWipedFolderHealsThoughItHeldLinksToVolumes(t *testing.T) {
 }
 
 func TestAnotherNodesVolumeIsWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range datadir.Parts() {
 		config, peer := bound(t, part), bound(t, part)
 		peer.Node = "n2"
@@ -286,6 +288,7 @@ func TestAnotherNodesVolumeIsWaitedFor(t *testing.T) {
 }
 
 func TestDamageToALabelOrToTheListStopsNothing(t *testing.T) {
+	effort.Medium(t)
 	config := bound(t, "ledger")
 	openAndClose(t, config)
 	for _, path := range []string{config.Dir + "/ledger/ledger-id", config.Dir + ".volumes"} {
@@ -349,6 +352,7 @@ func grow(t *testing.T, config datadir.Config, size int) {
 }
 
 func TestAnEmptyArchiveOnAVolumeIsWaitedForAtTheUpgrade(t *testing.T) {
+	effort.Medium(t)
 	for _, size := range []int{2, 40} {
 		for _, list := range []string{"", "ledger/archive\n"} { // Release 0.1.0 kept none.
 			for _, linked := range []bool{false, true} {
@@ -400,6 +404,7 @@ func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
 }
 
 func TestAnOldCopyUnderALateVolumeIsWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range datadir.Parts() {
 		config := bound(t, part)
 		openAndClose(t, config)
@@ -432,6 +437,7 @@ func markAs030(t *testing.T, config datadir.Config, list string) {
 }
 
 func TestACopyThatNoLabelGivesAwayIsWaitedForIfItIsBehindTheCounter(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range []string{".", "ledger"} {
 		for _, c := range []struct {
 			syncsBehind       uint64

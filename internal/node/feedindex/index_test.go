@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
@@ -166,6 +167,7 @@ func TestAHoleIsNotPassedOverAndIsIndexedOnceFilled(t *testing.T) {
 }
 
 func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
+	effort.Medium(t)
 	h, fs := newHistory(1), vfs.NewMem()
 	want := h.offered(t, h.index(t, fs))
 	if got := h.offered(t, h.index(t, fs)); got != want || h.reads > 0 {

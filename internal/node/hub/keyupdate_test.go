@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -76,6 +77,7 @@ func TestAFrameSurvivesAKeyUpdateThatComesInPieces(t *testing.T) {
 
 // TLS answers each of them by itself, so they pass by the limits on unsent frames.
 func TestUnreadAnswersToKeyUpdatesAreBounded(t *testing.T) {
+	effort.Medium(t)
 	e := newEcho(t)
 	s, _ := e.connectSender()
 	_ = s.conn.(*net.TCPConn).SetReadBuffer(256 << 10)

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
@@ -141,6 +142,7 @@ func holdsFile(fs vfs.FS, path string, content []byte) bool {
 }
 
 func TestADamagedStateOutlastsEveryPowerCutUntilItIsDropped(t *testing.T) {
+	effort.Medium(t)
 	source, snapshot := newSource(t, 1)
 	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	h := newHost(t, memory, source.people, &network{})

@@ -215,6 +215,7 @@ func TestFailureOfAnyDiskOperationIsFinal(t *testing.T) {
 }
 
 func TestCrashWhileRebasingAndFilling(t *testing.T) {
+	effort.Medium(t)
 	for seed := range *crashSeeds {
 		random, memory := rand.New(rand.NewPCG(seed, 6)), vfs.NewCrashableMem()
 		source, joiner := newDriver(t, seed, vfs.NewMem(), Tiny()), newDriver(t, seed, memory, Tiny())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/merkle"
@@ -100,6 +101,7 @@ func TestBasesWhoseSyncFailedAreWrittenAgainBeforeTheLogIsReused(t *testing.T) {
 // The disk refuses some of its files for a while, during which the ledger is stopped and started. Later the
 // power fails.
 func TestFailedSyncsAndRestartsLoseNothing(t *testing.T) {
+	effort.Medium(t)
 	for seed := range uint64(150) {
 		d, fs := onCache(t, seed)
 		for range 4 {

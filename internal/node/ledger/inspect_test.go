@@ -88,6 +88,7 @@ func TestALostFileIsOneHole(t *testing.T) {
 }
 
 func TestARunningLedgerInspectsItself(t *testing.T) {
+	effort.Medium(t)
 	d, _, _ := twins(t, 100)
 	d.options.Inline = false
 	d.reopen()

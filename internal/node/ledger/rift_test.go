@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -47,6 +48,7 @@ func openPatched(t *testing.T, fs vfs.FS, p picture) (l *Ledger, gaps int) {
 // Damage to any frames but the last leaves the ledger as it was, if a later frame has a certificate
 // that covers them. Otherwise the ledger says that it is damaged.
 func TestDamageInsideTheLogIsMendedOrOwned(t *testing.T) {
+	effort.Medium(t)
 	outcomes := map[string]int{}
 	for seed := range uint64(400) {
 		memory := vfs.NewCrashableMem()

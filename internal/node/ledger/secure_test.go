@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/pack"
 )
@@ -34,6 +35,7 @@ func (d *driver) freshlyArchived() Span {
 }
 
 func TestTheLogIsNotReleasedForADamagedArchive(t *testing.T) {
+	effort.Medium(t)
 	for name, harm := range map[string]func(path string) error{
 		"overwritten": func(path string) error { return os.WriteFile(path, make([]byte, 100), 0o600) },
 		"emptied":     func(path string) error { return os.Truncate(path, 0) },

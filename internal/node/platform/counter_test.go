@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/merkle"
@@ -92,6 +93,7 @@ func TestLostCounterTrustsNoEarlierDisk(t *testing.T) {
 }
 
 func TestCounterSurvivesCrashesAndFlippedBits(t *testing.T) {
+	effort.Medium(t)
 	random, memory := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem()
 	var done Stamp
 	c, start, _ := beginCounter(t, disktest.BeforeChanges(memory, func() error {

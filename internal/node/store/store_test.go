@@ -142,6 +142,7 @@ func scatteredKey(n int) []byte {
 
 // Within the budget a new key costs next to no read. At ten times the keys memory stays bounded, and it costs one.
 func TestFiltersKeepToTheirBudget(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	const batch, fitting = 250, 32_000
 	config := testConfig(vfs.NewMem())

@@ -16,8 +16,8 @@ import (
 
 const module = "tidewater.example/tidewater"
 
-// Binary returns the path of a tidewater built from this checkout, without cgo as releases are.
-// GOFLAGS=-race reaches the build.
+// Binary returns the path of a tidewater built from this checkout. GOFLAGS=-race reaches the build. A full run builds
+// it without cgo, as releases are. Any other run keeps the setting of its tests, which saves compiling most packages again.
 func Binary(t testing.TB) string {
 	t.Helper()
 	return Release(t, "")
@@ -62,7 +62,7 @@ func build(program, code string) (string, error) {
 		}
 		return nil
 	})
-	dir, err := scratchDir(code + "\n" + os.Getenv("GOFLAGS"))
+	dir, err := scratchDir(fmt.Sprintln(code, os.Getenv("GOFLAGS"), effort.Full()))
 	if err != nil {
 		return "", err
 	}
@@ -77,7 +77,7 @@ func build(program, code string) (string, error) {
 		args = append(args, "-ldflags", "-X "+module+"/internal/version.Code="+code)
 	}
 	cmd := exec.Command("go", append(args, module+"/cmd/"+program)...)
-	if program == "tidewater" && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
+	if program == "tidewater" && effort.Full() && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	}
 	if output, err := cmd.CombinedOutput(); err != nil {
