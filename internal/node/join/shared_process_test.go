@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,8 +32,24 @@ func loseFirstEntries(t *testing.T) *cluster {
 	c := startCluster(t, 3)
 	c.write(1)
 	c.write(100)
+	base := func(name string) string {
+		content, err := os.ReadFile(filepath.Join(c.DataDir(name), "ledger", "2.base"))
+		c.must(err)
+		return string(content)
+	}
+	first := map[string]string{}
+	for _, name := range c.Nodes() {
+		first[name] = base(name)
+	}
 	c.writeBulk(700)
-	for _, name := range c.Nodes() { // A node that lags still has the first bundle in its window, and would mend the others.
+	// A node that still has the first bundle in its window would mend the others. It drops that bundle when it
+	// opens another, if it has saved a base past it.
+	c.eventually("a new base on every node", func() bool {
+		return !slices.ContainsFunc(c.Nodes(), func(name string) bool { return base(name) == first[name] })
+	})
+	c.write(600)
+	c.write(600)
+	for _, name := range c.Nodes() {
 		_, err := c.writer.Get(c.context(), client.Read{Node: name})
 		c.must(err)
 	}
