@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -13,7 +11,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// Action is an event of a bill, credit or record, with gaps for the client to fill:
+// Action is an event of a bill, credit or record, with blanks for the client to fill:
 //
 //   - Numbers are normalized. The Document of an issue is the number alone, or empty to take File's.
 //   - Unless HasVersion or Ref is set, the client reads the present version, or draws a reference.
@@ -44,7 +42,7 @@ type Action struct {
 // Done is an action that has been saved.
 type Done struct {
 	*Saved
-	Event trade.Event // with every gap filled
+	Event trade.Event // with every blank filled
 	Void  bool        // an issue that had been saved before, and whose bill has been voided since
 	Late  bool        // an event of a drawing that was presented after its credit's expiry
 	// File is what the event commits to: the action's, or the transport document inside an issuance request.
@@ -103,9 +101,6 @@ func WithRef(ref string) Option { return func(a *Action) { a.Ref = ref } }
 // InNameOf makes an event of a bill or credit one of a member that has left, whose successor this member is.
 func InNameOf(leaver string) Option { return func(a *Action) { a.For = leaver } }
 
-// actor returns the member in whose name an event acts.
-func (c *Client) actor(e *trade.Event) string { return cmp.Or(e.For, c.profile.Name) }
-
 // ForShare makes an event of a drawing, such as an honour, apply only if the drawing is for that share.
 // document.ShareOf gives the share of an amount.
 func ForShare(share trade.Share) Option { return func(a *Action) { a.Expected = &share } }
@@ -117,7 +112,7 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 		option(&a)
 	}
 	a.Bills = slices.Clone(a.Bills)
-	done, err := c.do(context.WithValue(ctx, forWrite{}, true), &a)
+	done, err := c.actions().do(context.WithValue(ctx, forWrite{}, true), &a)
 	if err != nil {
 		return nil, &ActionError{Err: err, Again: a}
 	}
@@ -128,86 +123,6 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 // Options.Node says: a write needs a majority, and must not also need one particular node.
 type forWrite struct{}
 
-func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
-	id, err := c.normalize(a)
-	if err == nil {
-		return c.doNormalized(ctx, a, id)
-	}
-	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already.
-		if repeats, unknown := c.mayRepeatIssue(ctx, a, id); unknown != nil {
-			return nil, unread(a, unknown)
-		} else if repeats {
-			if done, err := c.doNormalized(ctx, a, id); !endedBy(err, trade.RuleConflict) {
-				return done, err
-			}
-		}
-	}
-	return nil, &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: err.Error(), objection: err}
-}
-
-func (c *Client) doNormalized(ctx context.Context, a *Action, id string) (_ *Done, err error) {
-	isNew := a.Ref == "" && !a.HasVersion
-	if isNew && trade.NamesRef(a.Op) {
-		a.Ref = rand.Text()
-	}
-	done := &Done{Event: a.Event}
-	e := &done.Event
-	if e.Document = id; a.File != nil {
-		if done.File, err = c.committedFile(ctx, a, id); err != nil {
-			return nil, unread(a, err)
-		}
-		e.Commitment, done.salt = done.File.Commit(c.profile.SaltSecret, id)
-	}
-	switch e.Op {
-	case trade.OpIssueBill:
-		err = c.issueBill(ctx, a, done)
-	case trade.OpPresent:
-		if done.Saved, err = c.present(ctx, a, e, isNew); err == nil {
-			err = c.findIfLate(ctx, done)
-		}
-	case trade.OpCertify:
-		done.Saved, err = c.certify(ctx, a, e)
-	case trade.OpApprove, trade.OpCancelInstruction, trade.OpFileInstruction:
-		err = c.actOnInstruction(ctx, a, done)
-	default:
-		guessed := trade.ActsOnDrawing(e.Op) && !isNew && e.Drawing == ""
-		if err = notYet(c.fill(ctx, a, done, isNew)); err == nil {
-			done.Saved, err = c.send(ctx, a, e)
-		}
-		if guessed {
-			err = unsettled(a, err)
-		}
-	}
-	return done, err
-}
-
-// send writes e, after noting in a what has been picked.
-func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, error) {
-	a.Ref, a.Version, a.HasVersion, a.Drawing = e.Ref, e.Version, e.Ref == "", e.Drawing
-	write := e.Write()
-	if _, err := trade.ParseEvent(write); err != nil {
-		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
-	}
-	if a.ForApproval {
-		return c.followInstruction(ctx, e, true)
-	}
-	return c.writeEvent(ctx, e, write)
-}
-
-// fill completes an event from the state. One that is not new may have been saved already.
-func (c *Client) fill(ctx context.Context, a *Action, done *Done, isNew bool) error {
-	switch e := &done.Event; {
-	case trade.ActsOnDrawing(e.Op):
-		return c.fillDrawing(ctx, a, done, isNew)
-	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
-		return nil
-	case trade.KindOf(e.Op) == trade.KindBill:
-		return c.fillBillEvent(ctx, a, e)
-	default:
-		return c.fillCreditEvent(ctx, a, e)
-	}
-}
-
 // notYet softens a read's "not found" for a write, since the document or drawing may come later.
 func notYet(err error) error {
 	if hasRule(err, trade.RuleNotFound) {
@@ -216,54 +131,11 @@ func notYet(err error) error {
 	return err
 }
 
-// normalize gives each number in an action its one spelling, and returns the id of its document.
-func (c *Client) normalize(a *Action) (id string, err error) {
-	switch {
-	case a.Ref != "" && a.HasVersion:
-		return "", errBothBases
-	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
-		return "", errNoFile
-	}
-	if a.Op == trade.OpOffer && a.LapseMillis == 0 {
-		LapsingAfter(DefaultOfferTime)(a)
-	}
-	if a.Amount != (Amount{}) {
-		if a.Cap, err = a.Amount.Cap(); err != nil {
-			return "", err
-		}
-	}
-	if a.Drawing != "" {
-		if a.Drawing, err = trade.NormalizeNumber(a.Drawing); err != nil {
-			return "", err
-		}
-	}
-	for i := range a.Bills {
-		if a.Bills[i].ID, err = trade.NormalizeID(a.Bills[i].ID); err != nil {
-			return "", err
-		}
-	}
-	if a.Op == trade.OpIssueBill || a.Op == trade.OpIssueCredit {
-		return c.issueID(a)
-	}
-	return normalizeID(trade.KindOf(a.Op), a.Document)
-}
-
 func normalizeID(kind trade.Kind, id string) (string, error) {
 	if kind == trade.KindRecord {
 		return id, trade.CheckRecordKey(id)
 	}
 	return trade.NormalizeID(id)
-}
-
-// issueID returns the id under which this member issues a document.
-func (c *Client) issueID(a *Action) (string, error) {
-	switch {
-	case a.Op == trade.OpIssueBill:
-		return c.completeIssue(a)
-	case a.Document == "":
-		return "", ErrNoNumber
-	}
-	return trade.ID(c.actor(&a.Event), a.Document)
 }
 
 // getDocument reads and decodes the row of a document that must exist.

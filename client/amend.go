@@ -26,13 +26,13 @@ func (m Amount) Cap() (trade.Share, error) {
 
 // fillAmendment takes what an amendment leaves as it is from the terms of the version that it names. Those
 // never change, so every copy is the same write.
-func (c *Client) fillAmendment(ctx context.Context, amount Amount, e *trade.Event, credit *Credit) (err error) {
+func (s actionSaver) fillAmendment(ctx context.Context, amount Amount, e *trade.Event, credit *Credit) (err error) {
 	keepsTolerance := amount != Amount{} && amount.Tolerance == ""
 	terms := pastTerms{inForce: credit.CreditTerms}
 	// The event that leaves an amendment pending changes no term.
 	sameTerms := e.Version >= credit.Version || e.Version+1 == credit.Version && credit.Amendment.Pending
 	if keepsTolerance || !sameTerms {
-		if terms, err = c.termsAt(ctx, credit, e.Version); isLost(err) {
+		if terms, err = s.timeline.termsAt(ctx, credit, e.Version); isLost(err) {
 			return errorf(WrongCall, RuleLostTerms, "the entries that give the terms of credit %s at version %d are lost, so give the expiry, and the amount with its tolerance", credit.ID, e.Version)
 		} else if err != nil {
 			return err
@@ -68,18 +68,18 @@ func (t pastTerms) tolerance() string {
 
 // termsAt reads a credit's history backward from a version, to the last amendment that was not rejected.
 // One that was still pending may pass for it, but then the ledger takes no other amendment anyway.
-func (c *Client) termsAt(ctx context.Context, credit *Credit, version uint64) (terms pastTerms, err error) {
-	marks, err := c.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
+func (r timelineReader) termsAt(ctx context.Context, credit *Credit, version uint64) (terms pastTerms, err error) {
+	marks, err := r.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
 	if err != nil {
 		return terms, err
 	}
-	issue, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[0], false)
+	issue, err := r.eventAt(ctx, trade.KindCredit, credit.ID, marks[0], false)
 	if err != nil {
 		return terms, err
 	}
 	source, dropped := issue.Details, version == credit.Version && credit.Amendment.Pending
 	for i := min(int(version), len(marks)) - 1; i > 0 && !terms.amended; i-- { //nolint:gosec // the credit has reached this version
-		event, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[i], false)
+		event, err := r.eventAt(ctx, trade.KindCredit, credit.ID, marks[i], false)
 		if err != nil {
 			return terms, err
 		}

@@ -131,8 +131,8 @@ func (c *Client) provedEvent(ctx context.Context, position uint64) (*Event, *rec
 }
 
 // eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.
-func (c *Client) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
-	saved, err := c.savedUnder(ctx, e.Ref)
+func (s actionSaver) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
+	saved, err := s.ledger.savedUnder(ctx, e.Ref)
 	if saved == nil {
 		return first, false, err
 	}

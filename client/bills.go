@@ -59,13 +59,13 @@ func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option)
 	return c.Do(ctx, bill.Action(), options...)
 }
 
-func (c *Client) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
+func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
 	answersSurrender := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
 	lacksParty := answersSurrender || (e.Op == trade.OpTake || e.Op == trade.OpPaid) && e.Holder.IsZero()
 	if a.HasVersion && !lacksParty {
 		return nil
 	}
-	bill, err := c.Bill(ctx, Read{}, e.Document)
+	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
 	if err != nil {
 		return unread(a, err)
 	}
@@ -77,7 +77,7 @@ func (c *Client) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) e
 	} else if e.Op == trade.OpPaid || !bill.Offer.AgainstPayment {
 		e.Holder = cmp.Or(bill.Offer.To, bill.Holder) // With no offer, any party lets the rules say so.
 	}
-	return c.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer, e.Holder = first.Surrenderer, first.Holder })
+	return s.timeline.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer, e.Holder = first.Surrenderer, first.Holder })
 }
 
 // Transfer gives a bill to a new holder.

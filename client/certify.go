@@ -18,27 +18,27 @@ func (c *Client) Certify(ctx context.Context, id string, options ...Option) (*Do
 
 // certify saves the claim that an action gives, or else the one that is true now. The refusal of a claim
 // that the client had read says nothing of the next that it would read, so it is never passed on.
-func (c *Client) certify(ctx context.Context, a *Action, e *trade.Event) (saved *Saved, err error) {
+func (s actionSaver) certify(ctx context.Context, a *Action, e *trade.Event) (saved *Saved, err error) {
 	if a.Claim != (trade.Claim{}) {
-		return c.send(ctx, a, e)
+		return s.send(ctx, a, e)
 	}
 	for range certifyTries {
-		if e.Claim, err = c.claimToCertify(ctx, e); err != nil {
+		if e.Claim, err = s.claimToCertify(ctx, e); err != nil {
 			return nil, err
 		}
-		if saved, err = c.send(ctx, a, e); !endedBy(err, trade.RuleConflict) {
+		if saved, err = s.send(ctx, a, e); !endedBy(err, trade.RuleConflict) {
 			return saved, err
 		}
 	}
 	return nil, softened(err)
 }
 
-func (c *Client) claimToCertify(ctx context.Context, e *trade.Event) (trade.Claim, error) {
-	first, found, err := c.eventOfReference(ctx, e)
+func (s actionSaver) claimToCertify(ctx context.Context, e *trade.Event) (trade.Claim, error) {
+	first, found, err := s.eventOfReference(ctx, e)
 	if found || err != nil {
 		return first.Claim, err
 	}
-	bill, err := c.Bill(ctx, Read{}, e.Document)
+	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
 	if hasRule(err, trade.RuleNotFound) {
 		return trade.Claim{}, nil
 	}

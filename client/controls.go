@@ -18,13 +18,13 @@ func (c *Client) ChangeControls(ctx context.Context, ref string, change governan
 
 // passLimits gives a rotation's new key the limits of the old one. The same write leaves the old key none, or
 // for a moment one profile would have two keys, of which one could approve the other's writes.
-func (c *Client) passLimits(ctx context.Context, from, to uint32) error {
-	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+func (k keyChanger) passLimits(ctx context.Context, from, to uint32) error {
+	roster, err := k.ledger.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
 	if err != nil {
 		return err
 	}
-	old, known := roster.Key(c.profile.Name, from)
-	fresh, _ := roster.Key(c.profile.Name, to)
+	old, known := roster.Key(k.profile.Name, from)
+	fresh, _ := roster.Key(k.profile.Name, to)
 	if !known || old.Limits.OnlyReads() || !fresh.Limits.OnlyReads() {
 		return nil // there is nothing to move, or the member has no controls, or an earlier try has done this
 	}
@@ -32,6 +32,6 @@ func (c *Client) passLimits(ctx context.Context, from, to uint32) error {
 	if !old.Revoked {
 		change.Keys = append(change.Keys, governance.KeyLimits{Key: from})
 	}
-	_, err = c.Write(ctx, governance.ChangeControls(rand.Text(), change))
+	_, err = k.ledger.Write(ctx, governance.ChangeControls(rand.Text(), change))
 	return err
 }

@@ -43,19 +43,19 @@ func (c *Client) Amend(ctx context.Context, id string, t Terms, options ...Optio
 	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpAmend, Document: id, Expiry: t.Expiry, Cap: t.Cap}, Amount: t.Amount, File: t.File}, options...)
 }
 
-func (c *Client) fillCreditEvent(ctx context.Context, a *Action, e *trade.Event) error {
+func (s actionSaver) fillCreditEvent(ctx context.Context, a *Action, e *trade.Event) error {
 	needsTerms := e.Op == trade.OpAmend && (e.Expiry == 0 || e.Cap == 0 || a.Amount != Amount{} && a.Amount.Tolerance == "")
 	if a.HasVersion && !needsTerms {
 		return nil
 	}
-	credit, err := c.Credit(ctx, Read{}, e.Document)
+	credit, err := s.ledger.Credit(ctx, Read{}, e.Document)
 	if err != nil {
 		return unread(a, err)
 	}
 	if err := buildOn(a, e, &credit.History, credit.Position); err != nil || !needsTerms {
 		return err
 	}
-	return c.fillAmendment(ctx, a.Amount, e, credit)
+	return s.fillAmendment(ctx, a.Amount, e, credit)
 }
 
 // Advise records that this bank has advised a credit.

@@ -44,7 +44,7 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		}
 		d.Certification, version = new(dossier.ProofOf(done.Receipt())), done.Event.Claim.Version
 	}
-	if d.History, err = c.historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil }); err != nil {
+	if d.History, err = c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil }); err != nil {
 		return nil, nil, err
 	}
 	d.Lineage = c.Lineage().ForReceipt()
@@ -56,8 +56,8 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 }
 
 // historyOfDocument returns the changes of a bill up to a version, from the last issue of one document to the next issue of any.
-func (c *Client) historyOfDocument(ctx context.Context, bill *Bill, version uint64, commitsToIt func(Event) bool) (history []dossier.Proof, _ error) {
-	marks, err := c.changes(ctx, trade.BillKey(bill.ID), &bill.History)
+func (r timelineReader) historyOfDocument(ctx context.Context, bill *Bill, version uint64, commitsToIt func(Event) bool) (history []dossier.Proof, _ error) {
+	marks, err := r.changes(ctx, trade.BillKey(bill.ID), &bill.History)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (c *Client) historyOfDocument(ctx context.Context, bill *Bill, version uint
 		if len(marks) > dossier.MaxEvents {
 			return nil, errorf(Refused, "invalid", "bill %s has changed more often than the %d times that a dossier holds: send a certification with the receipt of its issue", bill.ID, dossier.MaxEvents)
 		}
-		events, err := c.events(ctx, trade.KindBill, bill.ID, marks, false)
+		events, err := r.events(ctx, trade.KindBill, bill.ID, marks, false)
 		if err != nil {
 			return nil, err
 		}

@@ -45,21 +45,21 @@ func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, 
 }
 
 // fillDrawing completes an event of a drawing that exists. Its bills and its share never change.
-func (c *Client) fillDrawing(ctx context.Context, a *Action, done *Done, isNew bool) (err error) {
+func (s actionSaver) fillDrawing(ctx context.Context, a *Action, done *Done, isNew bool) (err error) {
 	e := &done.Event
 	if e.Drawing == "" && !isNew {
-		first, _, err := c.eventOfReference(ctx, e)
+		first, _, err := s.eventOfReference(ctx, e)
 		if e.Drawing = first.Drawing; err != nil {
 			return err
 		}
 	}
 	if e.Drawing == "" {
-		if e.Drawing, err = c.onlyDrawing(ctx, e, isNew); err != nil {
+		if e.Drawing, err = s.onlyDrawing(ctx, e, isNew); err != nil {
 			return err
 		}
 	}
 	a.Drawing = e.Drawing
-	rows, err := c.Get(ctx, Read{}, trade.DrawingKey(e.Document, e.Drawing))
+	rows, err := s.ledger.Get(ctx, Read{}, trade.DrawingKey(e.Document, e.Drawing))
 	if err != nil {
 		return err
 	}
@@ -81,18 +81,18 @@ func (c *Client) fillDrawing(ctx context.Context, a *Action, done *Done, isNew b
 
 // onlyDrawing returns the number of the drawing that an event must mean: the credit's only one, or the
 // only one in a state for it. A repeat cannot go by the states, which may have changed since its first copy.
-func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (string, error) {
-	credit, err := c.Credit(ctx, Read{}, e.Document)
+func (s actionSaver) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (string, error) {
+	credit, err := s.ledger.Credit(ctx, Read{}, e.Document)
 	if err != nil {
 		return "", err
 	}
-	page, err := c.Drawings(ctx, Read{}, credit.ID, "", 0)
+	page, err := s.ledger.Drawings(ctx, Read{}, credit.ID, "", 0)
 	if err != nil {
 		return "", err
 	}
 	var fitting []string
 	for _, d := range page.Drawings {
-		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, c.actor(e), &d) {
+		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, s.actor(e), &d) {
 			fitting = append(fitting, d.Number)
 		}
 	}

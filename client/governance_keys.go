@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
@@ -55,15 +56,45 @@ type KeyChanged struct {
 // AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
 // profile before, it returns the first receipt.
 func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error) {
-	change, err := c.addProfile(ctx, dir)
+	change, err := c.keys().addProfile(ctx, dir)
 	return change, checkReceipt(change.Saved, err)
 }
 
-func (c *Client) addProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
+// keyChanger adds and replaces writer keys, on the ledger and in the profile's folder together.
+type keyChanger struct {
+	ledger     keyLedger
+	profile    *Profile
+	genesis    *governance.Genesis
+	options    *Options
+	shareNodes func(with *Profile) error
+}
+
+// keyLedger is all that a keyChanger asks of the client.
+type keyLedger interface {
+	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
+	RevokeWriterKey(ctx context.Context, number uint32) (*Saved, error)
+	Roster(ctx context.Context, read Read) (*governance.Roster, error)
+	Write(ctx context.Context, write entry.Write) (*Saved, error)
+	ensureAdded(ctx context.Context, key sig.Signer) (number uint32, saved *Saved, err error)
+	ownMember(ctx context.Context) (member governance.Member, err error)
+}
+
+func (c *Client) keys() keyChanger {
+	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes}
+}
+
+// shareNodes gives a new profile this one's recovery order and list of nodes.
+func (c *Client) shareNodes(with *Profile) error {
+	c.network.caching.Lock()
+	defer c.network.caching.Unlock()
+	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), c.network.writeCache(with))
+}
+
+func (k keyChanger) addProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
 	if _, err := loadSettings(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return change, errorf(WrongCall, ruleProfile, "%v", err)
 	}
-	if err := c.checkAdopted(ctx); err != nil {
+	if err := k.checkAdopted(ctx); err != nil {
 		return change, err
 	}
 	if err := files.MakeDir(dir); err != nil {
@@ -75,28 +106,26 @@ func (c *Client) addProfile(ctx context.Context, dir string) (change KeyChanged,
 	}
 	defer unlock()
 	if made, err := loadSettings(dir); err == nil {
-		return c.repeatAddProfile(ctx, made)
+		return k.repeatAddProfile(ctx, made)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return change, err
 	}
-	p := *c.profile
+	p := *k.profile
 	p.Dir, p.GovernanceKey, p.WriterKeyNumber = dir, nil, 0
-	if change, err = c.addPendingKey(ctx, &p); err != nil {
+	if change, err = k.addPendingKey(ctx, &p); err != nil {
 		return change, err
 	}
 	// The addresses in the genesis may all be dead by now.
-	c.network.caching.Lock()
-	err = errors.Join(inherit(c.profile.Dir, p.Dir, installed.File), c.network.writeCache(&p))
-	if c.network.caching.Unlock(); err != nil {
+	if err := k.shareNodes(&p); err != nil {
 		return change, err
 	}
-	if err := p.create(c.genesis.Marshal()); err != nil {
+	if err := p.create(k.genesis.Marshal()); err != nil {
 		return change, err
 	}
 	return change, os.Remove(p.path(pendingKeyFile))
 }
 
-func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change KeyChanged, err error) {
+func (k keyChanger) repeatAddProfile(ctx context.Context, made *Profile) (change KeyChanged, err error) {
 	if plain, err := made.hasOnlyItsFirstKey(); err != nil {
 		return change, err
 	} else if !plain {
@@ -107,12 +136,12 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile whose key cannot be read (%v): name a new folder, and revoke key %d of %s if it is lost",
 			made.Dir, err, made.WriterKeyNumber, made.Name)
 	}
-	if added, err := c.hasAdded(ctx, key.Public()); err != nil {
+	if added, err := k.hasAdded(ctx, key.Public()); err != nil {
 		return change, err
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
 	}
-	_, change.Saved, err = c.ensureAdded(ctx, key)
+	_, change.Saved, err = k.ledger.ensureAdded(ctx, key)
 	change.New, change.Revoked = made.WriterKeyNumber, endedBy(err, ruleKeyRevoked)
 	if err != nil && !change.Revoked {
 		return KeyChanged{}, err
@@ -140,64 +169,64 @@ func (p *Profile) KeyToRotate() (number uint32) {
 
 // RotateWriterKey is ReplaceWriterKey of the profile's KeyToRotate. Each call finishes a rotation, or makes a new one.
 func (c *Client) RotateWriterKey(ctx context.Context) (KeyChanged, error) {
-	return c.rotate(ctx, (*Profile).KeyToRotate)
+	return c.keys().rotate(ctx, (*Profile).KeyToRotate)
 }
 
 // ReplaceWriterKey gives the client's profile a new writer key in place of the one with that number, and revokes that. A repeat
 // gives the first receipt. The old key works until the new one is safely in the profile, unless the member has as many
 // as it may. Afterwards the profile must be opened again.
 func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (KeyChanged, error) {
-	return c.rotate(ctx, func(*Profile) uint32 { return old })
+	return c.keys().rotate(ctx, func(*Profile) uint32 { return old })
 }
 
 // rotate locks the profile, and replaces the key that pick finds in it as it then is.
-func (c *Client) rotate(ctx context.Context, pick func(*Profile) uint32) (change KeyChanged, err error) {
-	if options := c.options; !options.Governing && c.profile.GovernanceKey != nil { // these connections end with the old key
+func (k keyChanger) rotate(ctx context.Context, pick func(*Profile) uint32) (change KeyChanged, err error) {
+	if options := *k.options; !options.Governing && k.profile.GovernanceKey != nil { // these connections end with the old key
 		options.Governing = true
-		governing, err := New(c.profile, c.genesis, options)
+		governing, err := New(k.profile, k.genesis, options)
 		if err != nil {
 			return change, err
 		}
 		defer governing.Close()
-		return governing.rotate(ctx, pick)
+		return governing.keys().rotate(ctx, pick)
 	}
-	if err := c.checkAdopted(ctx); err != nil {
+	if err := k.checkAdopted(ctx); err != nil {
 		return change, err
 	}
-	unlock, err := lockProfile(c.profile.Dir)
+	unlock, err := lockProfile(k.profile.Dir)
 	if err != nil {
 		return change, err
 	}
 	defer unlock()
-	p, err := loadProfile(c.profile.Dir, Options{Governing: true, WithoutGovernanceKey: true}) // so that saving cannot bring back one that was moved away
+	p, err := loadProfile(k.profile.Dir, Options{Governing: true, WithoutGovernanceKey: true}) // so that saving cannot bring back one that was moved away
 	if err != nil {
 		return change, errorf(WrongCall, ruleProfile, "%v", err)
 	}
 	if err := p.removeUnadopted(); err != nil {
 		return change, err
 	}
-	change, err = c.replaceKey(ctx, p, pick(p))
+	change, err = k.replaceKey(ctx, p, pick(p))
 	return change, checkReceipt(change.Saved, err)
 }
 
-func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
+func (k keyChanger) replaceKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
 	switch {
 	case old != p.KeyToRotate():
-		return c.repeatRotation(ctx, p, old)
+		return k.repeatRotation(ctx, p, old)
 	case old == p.WriterKeyNumber:
-		change, err = c.takeNewKey(ctx, p, old)
+		change, err = k.takeNewKey(ctx, p, old)
 	default: // it was cut short after that
-		if change, err = c.repeatAddition(ctx, p.WriterKeyNumber); endedBy(err, ruleKeyRevoked) {
-			change, err = c.takeNewKey(ctx, p, old)
+		if change, err = k.repeatAddition(ctx, p.WriterKeyNumber); endedBy(err, ruleKeyRevoked) {
+			change, err = k.takeNewKey(ctx, p, old)
 		}
 	}
 	if change.Old = old; err != nil {
 		return change, err
 	}
-	if err := c.passLimits(ctx, old, change.New); err != nil {
+	if err := k.passLimits(ctx, old, change.New); err != nil {
 		return change, err
 	}
-	if err := c.ensureRevoked(ctx, old); err != nil {
+	if err := k.ensureRevoked(ctx, old); err != nil {
 		return change, err
 	}
 	if err := os.Remove(p.path(pendingKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -210,13 +239,13 @@ func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change
 }
 
 // takeNewKey puts a new writer key on the ledger, and then in the profile.
-func (c *Client) takeNewKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
+func (k keyChanger) takeNewKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
 	if err := files.WriteJSON(p.path(retiringKeyFile), old); err != nil {
 		return change, err
 	}
-	if change, err = c.addPendingKey(ctx, p); hasRule(err, governance.RuleKeyCount) {
-		if err = c.ensureRevoked(ctx, old); err == nil { // which makes room
-			change, err = c.addPendingKey(ctx, p)
+	if change, err = k.addPendingKey(ctx, p); hasRule(err, governance.RuleKeyCount) {
+		if err = k.ensureRevoked(ctx, old); err == nil { // which makes room
+			change, err = k.addPendingKey(ctx, p)
 		}
 	}
 	if err != nil {
@@ -225,10 +254,10 @@ func (c *Client) takeNewKey(ctx context.Context, p *Profile, old uint32) (change
 	return change, p.save()
 }
 
-func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
-	_, err := c.RevokeWriterKey(ctx, number)
+func (k keyChanger) ensureRevoked(ctx context.Context, number uint32) error {
+	_, err := k.ledger.RevokeWriterKey(ctx, number)
 	if hasRule(err, RuleLostEntry) {
-		member, unread := c.ownMember(ctx)
+		member, unread := k.ledger.ownMember(ctx)
 		if unread != nil || !slices.ContainsFunc(member.Keys, func(k governance.Key) bool { return k.Number == number && !k.Revoked }) {
 			return unread
 		}
@@ -240,7 +269,7 @@ func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
 }
 
 // repeatRotation answers for a rotation that has finished.
-func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (KeyChanged, error) {
+func (k keyChanger) repeatRotation(ctx context.Context, p *Profile, old uint32) (KeyChanged, error) {
 	var number uint32
 	err := files.ReadJSON(p.path(replacedKeyFile(old)), &number)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -248,7 +277,7 @@ func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (Ke
 	} else if err != nil {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v", err)
 	}
-	change, err := c.repeatAddition(ctx, number)
+	change, err := k.repeatAddition(ctx, number)
 	if change.Old = old; endedBy(err, ruleKeyRevoked) { // since then
 		err = nil
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -258,44 +287,44 @@ func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (Ke
 }
 
 // repeatAddition returns the receipt for a key that was added for this profile, also with the refusal that it has been revoked. It adds none.
-func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyChanged, err error) {
-	p := *c.profile
+func (k keyChanger) repeatAddition(ctx context.Context, number uint32) (change KeyChanged, err error) {
+	p := *k.profile
 	p.WriterKeyNumber, change.New = number, number
 	key, err := readKey(p.WriterKeyPath())
 	if err != nil {
 		return change, err
 	}
-	if added, err := c.hasAdded(ctx, key.Public()); err != nil {
+	if added, err := k.hasAdded(ctx, key.Public()); err != nil {
 		return change, err
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "key %d of %s did not come by a rotation", number, p.Dir)
 	}
-	_, change.Saved, err = c.ensureAdded(ctx, key)
+	_, change.Saved, err = k.ledger.ensureAdded(ctx, key)
 	return change, err
 }
 
 // hasAdded tells whether the member has used the reference of the write that adds a key.
-func (c *Client) hasAdded(ctx context.Context, key sig.PublicKey) (bool, error) {
+func (k keyChanger) hasAdded(ctx context.Context, key sig.PublicKey) (bool, error) {
 	w := governance.AddKey(governance.NewKey{Public: key})
-	rows, err := c.Get(context.WithValue(ctx, forWrite{}, true), Read{}, rules.AppendReferenceKey(nil, c.profile.Name, w.Ref))
+	rows, err := k.ledger.Get(context.WithValue(ctx, forWrite{}, true), Read{}, rules.AppendReferenceKey(nil, k.profile.Name, w.Ref))
 	return err == nil && rows.Values[0] != nil, err
 }
 
 // addPendingKey puts the new key of an unfinished change on the ledger, or else a fresh one, and gives it to p.
 // The key is on disk before it is sent.
-func (c *Client) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, error) {
+func (k keyChanger) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, error) {
 	pending := p.path(pendingKeyFile)
-	place, err := c.placeForNewKey()
+	place, err := k.placeForNewKey()
 	if err != nil {
 		return KeyChanged{}, err
 	}
 	key, err := ensureKey(pending, func() (sig.Signer, error) { return place.NewKey(p.Name, "writer") })
 	if err != nil {
 		return KeyChanged{}, err
-	} else if c.options.NewKeys != nil && !place.holds(key) {
+	} else if k.options.NewKeys != nil && !place.holds(key) {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%s is another key, in %v, from a change that is unfinished: finish that first, by naming no place for the key", pending, placeOf(key))
 	}
-	number, saved, err := c.ensureAdded(ctx, key)
+	number, saved, err := k.ledger.ensureAdded(ctx, key)
 	added := *p
 	added.WriterKey, added.WriterKeyNumber = key, number
 	switch {
@@ -306,7 +335,7 @@ func (c *Client) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, err
 		} else if place.HSM.Object != "" {
 			return KeyChanged{}, errorf(WrongCall, ruleProfile, "the ledger has had the key %q before: name a new one", place.HSM.Object)
 		}
-		return c.addPendingKey(ctx, p)
+		return k.addPendingKey(ctx, p)
 	case ResultOf(err) == Refused:
 		return KeyChanged{}, errors.Join(err, os.Remove(pending))
 	case err == nil:

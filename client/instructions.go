@@ -112,12 +112,12 @@ func (c *Client) RenewInstruction(ctx context.Context, id string, options ...Opt
 }
 
 // actOnInstruction approves, cancels or renews the instruction that done's event names.
-func (c *Client) actOnInstruction(ctx context.Context, a *Action, done *Done) error {
+func (s actionSaver) actOnInstruction(ctx context.Context, a *Action, done *Done) error {
 	e := &done.Event
-	if owner := trade.Issuer(e.Document); owner != c.profile.Name {
+	if owner := trade.Issuer(e.Document); owner != s.profile.Name {
 		return errorf(Refused, trade.RuleNotIssuer, "only the keys of %s may act on instruction %s", owner, e.Document)
 	}
-	in, err := c.Instruction(ctx, Read{}, e.Document)
+	in, err := s.ledger.Instruction(ctx, Read{}, e.Document)
 	if err != nil {
 		return notYet(unread(a, err))
 	}
@@ -130,34 +130,34 @@ func (c *Client) actOnInstruction(ctx context.Context, a *Action, done *Done) er
 	}
 	switch e.Op {
 	case trade.OpApprove:
-		return c.approve(ctx, in, done)
+		return s.approve(ctx, in, done)
 	case trade.OpFileInstruction:
 		e.Filed = in.Body
 	}
-	done.Saved, err = c.Write(ctx, e.Write())
+	done.Saved, err = s.ledger.Write(ctx, e.Write())
 	return err
 }
 
 // approve replaces done's event, which names a version of the instruction, with the approved write, and saves that.
 // Once a write is saved, the nodes give its receipt for any approval of it. So this repeats two of their refusals, which must stand.
-func (c *Client) approve(ctx context.Context, in *Instruction, done *Done) (err error) {
-	e, approval := &done.Event, &trade.Approval{FiledBy: in.FiledBy, ApprovedBy: c.profile.WriterKeyNumber, Version: done.Event.Version}
+func (s actionSaver) approve(ctx context.Context, in *Instruction, done *Done) (err error) {
+	e, approval := &done.Event, &trade.Approval{FiledBy: in.FiledBy, ApprovedBy: s.profile.WriterKeyNumber, Version: done.Event.Version}
 	if approval.FiledBy == approval.ApprovedBy {
 		return errorf(Refused, trade.RuleSameKey, "this key has filed it, so another key must approve it: %s", in.Summary())
 	}
 	*e = in.Details
 	if e.Approval = approval; done.File != nil {
-		if err := done.matchFile(c.profile.SaltSecret); err != nil {
+		if err := done.matchFile(s.profile.SaltSecret); err != nil {
 			return err
 		}
 	}
-	if done.Saved, err = c.writeEvent(ctx, e, e.Write()); err != nil {
+	if done.Saved, err = s.writeEvent(ctx, e, e.Write()); err != nil {
 		return err
 	}
 	if e.Approval == nil || e.Approval.Version != approval.Version {
 		return errorf(Refused, trade.RuleConflict, "the write is saved at position %d, but not by an approval of version %d of instruction %s", done.Position, approval.Version, in.ID)
 	}
-	return c.findIfLate(ctx, done)
+	return s.findIfLate(ctx, done)
 }
 
 // matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.
@@ -173,24 +173,24 @@ func (d *Done) matchFile(secret []byte) error {
 
 // writeEvent is Write under a member's controls. It files a write that needs approval, and finds the receipt of one that
 // has had it. It then notes the approval in e.
-func (c *Client) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (*Saved, error) {
-	saved, err := c.Write(ctx, write)
+func (s actionSaver) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (*Saved, error) {
+	saved, err := s.ledger.Write(ctx, write)
 	if err == nil || !hasRule(err, trade.RuleNeedsApproval) && !hasRule(err, trade.RuleOtherApproval) {
 		return saved, err
 	}
-	return c.followInstruction(ctx, e, hasRule(err, trade.RuleNeedsApproval))
+	return s.followInstruction(ctx, e, hasRule(err, trade.RuleNeedsApproval))
 }
 
 // followInstruction files a write if that is needed, and otherwise takes it for saved. It answers by the write's instruction.
-func (c *Client) followInstruction(ctx context.Context, e *trade.Event, needed bool) (*Saved, error) {
+func (s actionSaver) followInstruction(ctx context.Context, e *trade.Event, needed bool) (*Saved, error) {
 	e.Approval = nil
-	filing := trade.FileInstruction(c.profile.Name, 0, e.Write())
+	filing := trade.FileInstruction(s.profile.Name, 0, e.Write())
 	if needed {
-		if _, err := c.Write(ctx, filing); err != nil {
+		if _, err := s.ledger.Write(ctx, filing); err != nil {
 			return nil, err
 		}
 	}
-	in, err := c.Instruction(ctx, Read{}, filing.Document)
+	in, err := s.ledger.Instruction(ctx, Read{}, filing.Document)
 	switch {
 	case err != nil:
 		return nil, errorf(Unknown, RuleNoAnswer, "the write is that of instruction %s, which could not be read: %v", filing.Document, err)
@@ -199,7 +199,7 @@ func (c *Client) followInstruction(ctx context.Context, e *trade.Event, needed b
 	case needed:
 		return nil, in.notApproved()
 	}
-	return c.Write(ctx, e.Write())
+	return s.ledger.Write(ctx, e.Write())
 }
 
 // notApproved is the answer to a write whose instruction is waiting or cancelled.

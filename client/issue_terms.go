@@ -175,19 +175,19 @@ func (b *NewBill) contradictionIn(file *document.Document) error {
 }
 
 // completeIssue gives the issue of a bill its whole terms, and returns the bill's id, also with ErrUnfit.
-func (c *Client) completeIssue(a *Action) (string, error) {
+func (s actionSaver) completeIssue(a *Action) (string, error) {
 	b, err := NewBill{File: a.File, Number: a.Document, Straight: a.Straight, Holder: a.Holder, Endorsee: a.Endorsee, Blank: a.Blank}.Complete()
 	if err != nil && !errors.Is(err, ErrUnfit) {
 		return "", err
 	}
 	a.Straight, a.Holder, a.Endorsee = b.Straight, b.Holder, b.Endorsee
-	id, invalid := trade.ID(c.actor(&a.Event), b.Number)
+	id, invalid := trade.ID(s.actor(&a.Event), b.Number)
 	return id, cmp.Or(invalid, err)
 }
 
 // mayRepeatIssue tells whether an issue may be saved already, and cannot be saved anew.
-func (c *Client) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool, error) {
-	bill, err := c.Bill(ctx, Read{}, id)
+func (s actionSaver) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool, error) {
+	bill, err := s.ledger.Bill(ctx, Read{}, id)
 	if hasRule(err, trade.RuleNotFound) {
 		return false, nil
 	} else if err != nil {
@@ -197,7 +197,7 @@ func (c *Client) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool
 		return false, nil
 	}
 	commits := func(file *document.Document) bool {
-		commitment, _ := file.Commit(c.profile.SaltSecret, id)
+		commitment, _ := file.Commit(s.profile.SaltSecret, id)
 		return commitment == bill.Commitment
 	}
 	mayBeReplaced := a.HasVersion && bill.Version > firstVoidVersion

@@ -17,7 +17,7 @@ const largeRowsTogether = protocol.MaxPageSize / (trade.MaxBills * 2 * entry.Max
 
 // lateAmong returns the positions of the events whose drawings are late. No entry says that, since the rules
 // find it out. It never changes, so any node that has reached the session can tell.
-func (c *Client) lateAmong(ctx context.Context, read Read, events []Event) (map[uint64]bool, error) {
+func (r timelineReader) lateAmong(ctx context.Context, read Read, events []Event) (map[uint64]bool, error) {
 	events = slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.Details.Drawing == "" })
 	late := map[uint64]bool{}
 	for events := range slices.Chunk(events, largeRowsTogether) {
@@ -25,7 +25,7 @@ func (c *Client) lateAmong(ctx context.Context, read Read, events []Event) (map[
 		for i, e := range events {
 			keys[i] = trade.DrawingKey(e.Details.Document, e.Details.Drawing)
 		}
-		rows, err := c.Get(ctx, read.settled(), keys...)
+		rows, err := r.ledger.Get(ctx, read.settled(), keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -41,8 +41,8 @@ func (c *Client) lateAmong(ctx context.Context, read Read, events []Event) (map[
 }
 
 // findIfLate completes a presentation that is saved. "Not late" lets a bank pay, so it is never a default.
-func (c *Client) findIfLate(ctx context.Context, done *Done) error {
-	late, err := c.lateAmong(ctx, Read{}, []Event{{Position: done.Position, Details: done.Event}})
+func (s actionSaver) findIfLate(ctx context.Context, done *Done) error {
+	late, err := s.timeline.lateAmong(ctx, Read{}, []Event{{Position: done.Position, Details: done.Event}})
 	if err != nil {
 		return savedButUnread(ctx, done.Saved, "whether the drawing is late", err)
 	}
@@ -61,7 +61,7 @@ func (c *Client) findLate(ctx context.Context, node string, span *Span) (err err
 			events = append(events, event)
 		}
 	}
-	span.late, err = c.lateAmong(ctx, Read{Node: node}, events)
+	span.late, err = c.timeline().lateAmong(ctx, Read{Node: node}, events)
 	return err
 }
 

@@ -16,20 +16,20 @@ func isLost(err error) bool {
 }
 
 // survivingIssues returns a bill's issues, and whether that is sure to be all. The members may have accepted the loss of one.
-func (c *Client) survivingIssues(ctx context.Context, bill *Bill) (issues []Event, whole bool, err error) {
-	latest, err := c.eventAt(ctx, trade.KindBill, bill.ID, trade.Mark{Position: bill.IssuedAt}, false)
+func (r timelineReader) survivingIssues(ctx context.Context, bill *Bill) (issues []Event, whole bool, err error) {
+	latest, err := r.eventAt(ctx, trade.KindBill, bill.ID, trade.Mark{Position: bill.IssuedAt}, false)
 	if err == nil && latest.Write.Op == trade.OpIssueBill && latest.Write.Version == 0 {
 		return []Event{latest}, true, nil
 	} else if err != nil && !isLost(err) {
 		return nil, false, err
 	}
 	// No issue points to the one before it, so any earlier change may be one.
-	marks, err := c.changes(ctx, trade.BillKey(bill.ID), &bill.History)
+	marks, err := r.changes(ctx, trade.BillKey(bill.ID), &bill.History)
 	if err != nil {
 		return nil, false, err
 	}
 	marks = slices.DeleteFunc(marks, func(m trade.Mark) bool { return m.Position > bill.IssuedAt })
-	events, err := c.events(ctx, trade.KindBill, bill.ID, marks, false)
+	events, err := r.events(ctx, trade.KindBill, bill.ID, marks, false)
 	if err != nil && !isLost(err) {
 		return nil, false, err
 	}

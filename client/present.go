@@ -48,18 +48,18 @@ func lacksVersion(b trade.BillVersion) bool { return b.Version == 0 }
 
 // present saves a presentation. A caller that gives the reference but not the bills' versions may send the
 // same call again, when the bills have others. So it is refused only if it would be at every version.
-func (c *Client) present(ctx context.Context, a *Action, e *trade.Event, isNew bool) (*Saved, error) {
+func (s actionSaver) present(ctx context.Context, a *Action, e *trade.Event, isNew bool) (*Saved, error) {
 	if e.Drawing == "" { // a counter would make presentations conflict, where they should commute
-		hash := sha256.Sum256([]byte(c.profile.Name + "\x00" + e.Ref))
+		hash := sha256.Sum256([]byte(s.profile.Name + "\x00" + e.Ref))
 		e.Drawing = base32.StdEncoding.EncodeToString(hash[:])[:10]
 	}
 	given := slices.Clone(a.Bills)
 	attempt := func() (saved *Saved, err error) {
-		if e.Bills, err = c.withVersions(ctx, e, given); err != nil {
+		if e.Bills, err = s.withVersions(ctx, e, given); err != nil {
 			return nil, err
 		}
 		a.Bills = slices.Clone(e.Bills)
-		return c.send(ctx, a, e)
+		return s.send(ctx, a, e)
 	}
 	saved, err := attempt()
 	refusal, _ := errors.AsType[*Error](err)
@@ -67,7 +67,7 @@ func (c *Client) present(ctx context.Context, a *Action, e *trade.Event, isNew b
 		return saved, err
 	}
 	a.Bills = given
-	switch probeErr := c.probePresentation(ctx, *e, given); {
+	switch probeErr := s.probePresentation(ctx, *e, given); {
 	case endedBy(probeErr, trade.RuleConflict):
 		return attempt() // another copy of the call may have used the reference meanwhile, at other versions
 	case !judgedNotNow(probeErr):
@@ -78,14 +78,14 @@ func (c *Client) present(ctx context.Context, a *Action, e *trade.Event, isNew b
 
 // probePresentation asks the rules what they would say whatever the bills' versions. It names one that no
 // bill can reach, so it is never saved, and its answer is "not now" unless something else refuses it.
-func (c *Client) probePresentation(ctx context.Context, e trade.Event, given []trade.BillVersion) error {
+func (s actionSaver) probePresentation(ctx context.Context, e trade.Event, given []trade.BillVersion) error {
 	e.Bills = slices.Clone(given)
 	for i := range e.Bills {
 		if lacksVersion(e.Bills[i]) {
 			e.Bills[i].Version = math.MaxInt64
 		}
 	}
-	_, err := c.Write(ctx, e.Write())
+	_, err := s.ledger.Write(ctx, e.Write())
 	return err
 }
 
@@ -95,7 +95,7 @@ func judgedNotNow(err error) bool {
 }
 
 // withVersions returns a presentation's bills, with the versions that were not given.
-func (c *Client) withVersions(ctx context.Context, e *trade.Event, given []trade.BillVersion) ([]trade.BillVersion, error) {
+func (s actionSaver) withVersions(ctx context.Context, e *trade.Event, given []trade.BillVersion) ([]trade.BillVersion, error) {
 	bills := slices.Clone(given)
 	if !slices.ContainsFunc(bills, lacksVersion) {
 		return bills, nil
@@ -104,7 +104,7 @@ func (c *Client) withVersions(ctx context.Context, e *trade.Event, given []trade
 	for _, bill := range bills {
 		keys = append(keys, trade.BillKey(bill.ID))
 	}
-	rows, err := c.Get(ctx, Read{}, keys...)
+	rows, err := s.ledger.Get(ctx, Read{}, keys...)
 	if err != nil {
 		return nil, err
 	}

@@ -69,14 +69,14 @@ func removeCopy(spare, kept string) error {
 }
 
 // checkAdopted refuses a change of keys that this client cannot sign, before that leaves anything in a folder.
-func (c *Client) checkAdopted(ctx context.Context) error {
-	p := c.profile
-	if c.options.Offline { // a draft takes the key's number from the ledger
+func (k keyChanger) checkAdopted(ctx context.Context) error {
+	p := k.profile
+	if k.options.Offline { // a draft takes the key's number from the ledger
 		return nil
 	} else if p.GovernanceKey == nil {
 		return errorf(WrongCall, ruleProfile, "a change of keys needs the governance key, %s", p.GovernanceKeyPath())
 	}
-	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	roster, err := k.ledger.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
 	if err != nil {
 		return err
 	}

@@ -62,11 +62,11 @@ func placeOf(key sig.Signer) KeyPlace {
 }
 
 // placeForNewKey is by default that of the present key, so that no rotation takes a member out of its HSM unasked.
-func (c *Client) placeForNewKey() (KeyPlace, error) {
-	if chosen := c.options.NewKeys; chosen != nil {
+func (k keyChanger) placeForNewKey() (KeyPlace, error) {
+	if chosen := k.options.NewKeys; chosen != nil {
 		return *chosen, nil
 	}
-	present := cmp.Or(c.profile.WriterKey, c.profile.GovernanceKey)
+	present := cmp.Or(k.profile.WriterKey, k.profile.GovernanceKey)
 	if marshalKey(present) == nil {
 		return KeyPlace{}, errorf(WrongCall, ruleProfile, "this client signs with its program's own signer: make the new key there and call AddWriterKey, or set Options.NewKeys")
 	}

@@ -16,17 +16,17 @@ const (
 )
 
 // issueBill saves an issue. If the action names its version, nothing is read before it is sent.
-func (c *Client) issueBill(ctx context.Context, a *Action, done *Done) (err error) {
+func (s actionSaver) issueBill(ctx context.Context, a *Action, done *Done) (err error) {
 	e, asksForLive := &done.Event, !a.HasVersion && a.memory == nil
 	if !a.HasVersion {
-		if e.Version, err = c.pickIssueVersion(ctx, a, e); err != nil {
+		if e.Version, err = s.pickIssueVersion(ctx, a, e); err != nil {
 			return err
 		}
 	}
-	if done.Saved, err = c.send(ctx, a, e); err != nil || !done.Duplicate {
+	if done.Saved, err = s.send(ctx, a, e); err != nil || !done.Duplicate {
 		return err
 	}
-	bill, err := c.Bill(ctx, Read{}, e.Document)
+	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
 	if err != nil {
 		return savedButUnread(ctx, done.Saved, "whether the bill has been voided since", err)
 	}
@@ -37,8 +37,8 @@ func (c *Client) issueBill(ctx context.Context, a *Action, done *Done) (err erro
 }
 
 // pickIssueVersion reads linearizably, since every repeat is held to the version that it finds.
-func (c *Client) pickIssueVersion(ctx context.Context, a *Action, e *trade.Event) (uint64, error) {
-	version, void, err := c.versionToIssue(ctx, e)
+func (s actionSaver) pickIssueVersion(ctx context.Context, a *Action, e *trade.Event) (uint64, error) {
+	version, void, err := s.versionToIssue(ctx, e)
 	if err != nil {
 		return 0, unread(a, err)
 	}
@@ -54,15 +54,15 @@ func (c *Client) pickIssueVersion(ctx context.Context, a *Action, e *trade.Event
 // versionToIssue returns the version at which this document became the live bill, or else that at which its
 // number is void, or else 0. If its document is void, or may be, it returns noVersion and says why: the caller may want the
 // old receipt, or a live bill, or have picked the wrong file.
-func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (version uint64, void, err error) {
-	bill, err := c.Bill(ctx, Read{}, issue.Document)
+func (s actionSaver) versionToIssue(ctx context.Context, issue *trade.Event) (version uint64, void, err error) {
+	bill, err := s.ledger.Bill(ctx, Read{}, issue.Document)
 	if hasRule(err, trade.RuleNotFound) || err == nil && bill.Version < firstVoidVersion {
 		return 0, nil, nil
 	}
 	if err != nil {
 		return 0, nil, err
 	}
-	issues, whole, err := c.survivingIssues(ctx, bill)
+	issues, whole, err := s.timeline.survivingIssues(ctx, bill)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -87,7 +87,7 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 	if bill.State != trade.Void {
 		return 0, nil, nil
 	}
-	if i := slices.IndexFunc(issues, c.mayHaveAnotherSalt); i >= 0 {
+	if i := slices.IndexFunc(issues, s.mayHaveAnotherSalt); i >= 0 {
 		return noVersion, errorf(WrongCall, RuleVoid, "bill %s is void, and was issued at position %d under keys of %s whose salt secret this profile may lack, so this file may be "+
 			"the void document: name version %d if it is to be the live one", bill.ID, issues[i].Position, issues[i].Member, bill.Version), nil
 	}
@@ -96,6 +96,6 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 
 // mayHaveAnotherSalt tells whether this profile may be unable to reproduce the commitment of an issue: that of a
 // member that it has succeeded, or one from before a vote replaced its keys.
-func (c *Client) mayHaveAnotherSalt(issue Event) bool {
-	return issue.Member != c.profile.Name || issue.Key < c.profile.GovernanceKeyNumber
+func (s actionSaver) mayHaveAnotherSalt(issue Event) bool {
+	return issue.Member != s.profile.Name || issue.Key < s.profile.GovernanceKeyNumber
 }

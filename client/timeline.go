@@ -79,14 +79,14 @@ func (c *Client) History(ctx context.Context, read Read, kind trade.Kind, id str
 	if end < page.Total {
 		page.Next = end
 	}
-	marks, err := c.marks(ctx, Read{Stale: read.Stale}, trade.Key(kind, id), &history, skip, end)
+	marks, err := c.timeline().marks(ctx, Read{Stale: read.Stale}, trade.Key(kind, id), &history, skip, end)
 	if err != nil {
 		return nil, err
 	}
-	if page.Events, err = c.events(ctx, kind, id, marks, !read.Stale); err != nil {
+	if page.Events, err = c.timeline().events(ctx, kind, id, marks, !read.Stale); err != nil {
 		return nil, err
 	}
-	late, err := c.lateAmong(ctx, read, page.Events)
+	late, err := c.timeline().lateAmong(ctx, read, page.Events)
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +96,18 @@ func (c *Client) History(ctx context.Context, read Read, kind trade.Kind, id str
 	return page, nil
 }
 
+// timelineReader follows the history of one document, from its rows to the receipts of its events.
+type timelineReader struct {
+	ledger interface {
+		Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
+		receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error)
+	}
+}
+
+func (c *Client) timeline() timelineReader { return timelineReader{c} }
+
 // marks returns the places of a document's events from the first up to end, counting from 0.
-func (c *Client) marks(ctx context.Context, read Read, key []byte, h *trade.History, first, end uint64) ([]trade.Mark, error) {
+func (r timelineReader) marks(ctx context.Context, read Read, key []byte, h *trade.History, first, end uint64) ([]trade.Mark, error) {
 	if first == end {
 		return nil, nil
 	}
@@ -107,7 +117,7 @@ func (c *Client) marks(ctx context.Context, read Read, key []byte, h *trade.Hist
 	}
 	var marks []trade.Mark
 	for keys := range slices.Chunk(keys, 1000) {
-		pages, err := c.Get(ctx, read.settled(), keys...)
+		pages, err := r.ledger.Get(ctx, read.settled(), keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -128,19 +138,19 @@ func (c *Client) marks(ctx context.Context, read Read, key []byte, h *trade.Hist
 }
 
 // changes returns the places of those of a document's events that used up a version.
-func (c *Client) changes(ctx context.Context, key []byte, h *trade.History) ([]trade.Mark, error) {
-	marks, err := c.marks(ctx, Read{}, key, h, 0, h.Events)
+func (r timelineReader) changes(ctx context.Context, key []byte, h *trade.History) ([]trade.Mark, error) {
+	marks, err := r.marks(ctx, Read{}, key, h, 0, h.Events)
 	return slices.CompactFunc(marks, func(a, b trade.Mark) bool { return a.Version == b.Version }), err
 }
 
 // events fetches the events of a document that are at some places.
-func (c *Client) events(ctx context.Context, kind trade.Kind, id string, marks []trade.Mark, checkKey bool) ([]Event, error) {
+func (r timelineReader) events(ctx context.Context, kind trade.Kind, id string, marks []trade.Mark, checkKey bool) ([]Event, error) {
 	events, losses := make([]Event, len(marks)), make([]error, len(marks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for i, mark := range marks {
 		group.Go(func() (err error) {
-			if events[i], err = c.eventAt(ctx, kind, id, mark, checkKey); isLost(err) {
+			if events[i], err = r.eventAt(ctx, kind, id, mark, checkKey); isLost(err) {
 				losses[i], err = err, nil
 			}
 			return err
@@ -149,8 +159,8 @@ func (c *Client) events(ctx context.Context, kind trade.Kind, id string, marks [
 	return events, cmp.Or(group.Wait(), cmp.Or(losses...))
 }
 
-func (c *Client) eventAt(ctx context.Context, kind trade.Kind, id string, mark trade.Mark, checkKey bool) (Event, error) {
-	proof, key, err := c.receiptAt(ctx, protocol.Receipt{Position: mark.Position, Key: true, Document: trade.Key(kind, id)}, checkKey)
+func (r timelineReader) eventAt(ctx context.Context, kind trade.Kind, id string, mark trade.Mark, checkKey bool) (Event, error) {
+	proof, key, err := r.ledger.receiptAt(ctx, protocol.Receipt{Position: mark.Position, Key: true, Document: trade.Key(kind, id)}, checkKey)
 	if err != nil {
 		return Event{}, err
 	}
@@ -164,17 +174,17 @@ func (c *Client) eventAt(ctx context.Context, kind trade.Kind, id string, mark t
 
 // ifRepeated calls use with the saved event of the same op that built on e's version, if there is one.
 // What the client takes from the state may have changed since, and a repeat must be the same write.
-func (c *Client) ifRepeated(ctx context.Context, e *trade.Event, h *trade.History, use func(first trade.Event)) error {
+func (r timelineReader) ifRepeated(ctx context.Context, e *trade.Event, h *trade.History, use func(first trade.Event)) error {
 	if e.Version >= h.Version {
 		return nil
 	}
 	kind := trade.KindOf(e.Op)
-	marks, err := c.marks(ctx, Read{}, trade.Key(kind, e.Document), h, 0, h.Events)
+	marks, err := r.marks(ctx, Read{}, trade.Key(kind, e.Document), h, 0, h.Events)
 	i := sort.Search(len(marks), func(i int) bool { return marks[i].Version > e.Version })
 	if i == len(marks) {
 		return err
 	}
-	first, err := c.eventAt(ctx, kind, e.Document, marks[i], false)
+	first, err := r.eventAt(ctx, kind, e.Document, marks[i], false)
 	if err == nil && first.Details.Op == e.Op {
 		use(first.Details)
 	}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
+)
+
+// actionSaver fills in what an Action leaves out, and writes it. Its methods for each kind of event are in the file of that kind.
+// It knows nothing of nodes, retries or receipts.
+type actionSaver struct {
+	ledger   actionLedger
+	timeline timelineReader
+	profile  *Profile
+}
+
+// actionLedger is all that an actionSaver asks of the client.
+type actionLedger interface {
+	Bill(ctx context.Context, read Read, id string) (*Bill, error)
+	Credit(ctx context.Context, read Read, id string) (*Credit, error)
+	Drawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error)
+	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
+	Instruction(ctx context.Context, read Read, id string) (*Instruction, error)
+	Write(ctx context.Context, write entry.Write) (*Saved, error)
+	savedUnder(ctx context.Context, ref string) (*Event, error)
+}
+
+func (c *Client) actions() actionSaver { return actionSaver{c, c.timeline(), c.profile} }
+
+func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {
+	id, err := s.normalize(a)
+	if err == nil {
+		return s.doNormalized(ctx, a, id)
+	}
+	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already.
+		if repeats, unknown := s.mayRepeatIssue(ctx, a, id); unknown != nil {
+			return nil, unread(a, unknown)
+		} else if repeats {
+			if done, err := s.doNormalized(ctx, a, id); !endedBy(err, trade.RuleConflict) {
+				return done, err
+			}
+		}
+	}
+	return nil, &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: err.Error(), objection: err}
+}
+
+func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ *Done, err error) {
+	isNew := a.Ref == "" && !a.HasVersion
+	if isNew && trade.NamesRef(a.Op) {
+		a.Ref = rand.Text()
+	}
+	done := &Done{Event: a.Event}
+	e := &done.Event
+	if e.Document = id; a.File != nil {
+		if done.File, err = s.committedFile(ctx, a, id); err != nil {
+			return nil, unread(a, err)
+		}
+		e.Commitment, done.salt = done.File.Commit(s.profile.SaltSecret, id)
+	}
+	switch e.Op {
+	case trade.OpIssueBill:
+		err = s.issueBill(ctx, a, done)
+	case trade.OpPresent:
+		if done.Saved, err = s.present(ctx, a, e, isNew); err == nil {
+			err = s.findIfLate(ctx, done)
+		}
+	case trade.OpCertify:
+		done.Saved, err = s.certify(ctx, a, e)
+	case trade.OpApprove, trade.OpCancelInstruction, trade.OpFileInstruction:
+		err = s.actOnInstruction(ctx, a, done)
+	default:
+		guessed := trade.ActsOnDrawing(e.Op) && !isNew && e.Drawing == ""
+		if err = notYet(s.fill(ctx, a, done, isNew)); err == nil {
+			done.Saved, err = s.send(ctx, a, e)
+		}
+		if guessed {
+			err = unsettled(a, err)
+		}
+	}
+	return done, err
+}
+
+// send writes e, after noting in a what has been picked.
+func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, error) {
+	a.Ref, a.Version, a.HasVersion, a.Drawing = e.Ref, e.Version, e.Ref == "", e.Drawing
+	write := e.Write()
+	if _, err := trade.ParseEvent(write); err != nil {
+		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	if a.ForApproval {
+		return s.followInstruction(ctx, e, true)
+	}
+	return s.writeEvent(ctx, e, write)
+}
+
+// fill completes an event from the state. One that is not new may have been saved already.
+func (s actionSaver) fill(ctx context.Context, a *Action, done *Done, isNew bool) error {
+	switch e := &done.Event; {
+	case trade.ActsOnDrawing(e.Op):
+		return s.fillDrawing(ctx, a, done, isNew)
+	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
+		return nil
+	case trade.KindOf(e.Op) == trade.KindBill:
+		return s.fillBillEvent(ctx, a, e)
+	default:
+		return s.fillCreditEvent(ctx, a, e)
+	}
+}
+
+// normalize gives each number in an action its one spelling, and returns the id of its document.
+func (s actionSaver) normalize(a *Action) (id string, err error) {
+	switch {
+	case a.Ref != "" && a.HasVersion:
+		return "", errBothBases
+	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
+		return "", errNoFile
+	}
+	if a.Op == trade.OpOffer && a.LapseMillis == 0 {
+		LapsingAfter(DefaultOfferTime)(a)
+	}
+	if a.Amount != (Amount{}) {
+		if a.Cap, err = a.Amount.Cap(); err != nil {
+			return "", err
+		}
+	}
+	if a.Drawing != "" {
+		if a.Drawing, err = trade.NormalizeNumber(a.Drawing); err != nil {
+			return "", err
+		}
+	}
+	for i := range a.Bills {
+		if a.Bills[i].ID, err = trade.NormalizeID(a.Bills[i].ID); err != nil {
+			return "", err
+		}
+	}
+	if a.Op == trade.OpIssueBill || a.Op == trade.OpIssueCredit {
+		return s.issueID(a)
+	}
+	return normalizeID(trade.KindOf(a.Op), a.Document)
+}
+
+// issueID returns the id under which this member issues a document.
+func (s actionSaver) issueID(a *Action) (string, error) {
+	switch {
+	case a.Op == trade.OpIssueBill:
+		return s.completeIssue(a)
+	case a.Document == "":
+		return "", ErrNoNumber
+	}
+	return trade.ID(s.actor(&a.Event), a.Document)
+}
+
+// actor returns the member in whose name an event acts.
+func (s actionSaver) actor(e *trade.Event) string { return cmp.Or(e.For, s.profile.Name) }
