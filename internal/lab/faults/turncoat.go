@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -23,11 +24,37 @@ func turncoat(l *local, round int) {
 	hide()
 	time.Sleep(outlast)
 	l.joinBehind(s, append(culprit, s.behind...), func() {
-		leave()
+		allBehind := l.allLackWrites(s) // A liar that led has fed them before it resigned.
 		part()
+		if allBehind {
+			l.expectNoLeaderAmong(s.behind) // The voter that has joined them cannot win until it reaches the liar.
+		}
+		leave()
 	})
 	l.must(l.Kill(s.culprit))
 	l.revive(s.culprit)
+}
+
+// allLackWrites tells whether every voter behind is known to have a shorter log than one ahead has committed.
+func (l *local) allLackWrites(s split) bool {
+	saved := l.status(s.ahead[0]).Commit
+	return !slices.ContainsFunc(s.behind, func(name string) bool {
+		size := l.status(name).Size
+		return size == 0 || size >= saved
+	})
+}
+
+// expectNoLeaderAmong watches, for a second, voters that lack saved writes. The record alone would not show that one of
+// them had won, since a voter that knows those writes to be committed refuses the winner's entries.
+func (l *local) expectNoLeaderAmong(behind []string) {
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(20 * time.Millisecond) {
+		for _, name := range behind {
+			if l.status(name).Leader == name {
+				l.Incident("%s leads, though it lacks saved writes", name)
+				return
+			}
+		}
+	}
 }
 
 // listener gives a liar what its node would hear.
