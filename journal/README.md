@@ -203,6 +203,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Fault tests that had become easier](checks/loosened-tests.md) | A review of eight changes to tests between 0.1.0 and 0.2.0, and what was restored. |
 | [Changes to the fault tests since 0.2.0](checks/fault-tests-reviewed.md) | A verdict on whether each later change left its test as strict. |
 | [The fault tests of 0.4.0](checks/fault-tests-of-0.4.0.md) | Whether each changed test is as strict, those that were restored, and the test that replaces each old script. |
+| [The release 0.4.0, checked from outside](checks/release-0.4.0.md) | The scripts of 107 earlier bugs, an upgrade of 12 voters under load, what each earlier release stored, and the README's commands. |
 | [Datagrams, and the changes to consensus, tested](checks/datagrams-and-consensus-tested.md) | Firewalls, translators and small MTUs on real processes, an upgrade under load, and the new entry in every reader. |
 | [Where the manual disagreed with itself](checks/manual-disagreements.md) | Seventeen pairs of claims, and which of each stands. |
 | [Where a log or an archive is let go](checks/what-the-ledger-lets-go.md) | Each place that deletes or overwrites entries, and why that is safe. Its part on the archive is from before packs. |

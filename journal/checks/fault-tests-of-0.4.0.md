@@ -3,7 +3,7 @@
 The reviewer is a model that wrote none of the changes. It read every change to an existing file of `internal/lab/faults`, `sim` and `localnet/safety` since 37537ab, and its authors' lists of
 other changed tests. Where reading left a doubt, it planted a bug or counted the faults that a run really struck. Runs had two cores of a machine whose load average was 20 to 70 on 32.
 
-No limit, rate, duration or seed of an existing test was changed. The tests that became weaker did so because the product changed under them. The repairs below are the reviewer's own, and nobody else has checked them yet.
+No limit, rate, duration or seed of an existing test was changed. The tests that became weaker did so because the product changed under them. The repairs below are the reviewer's own, and have had [a second reading](#a-second-reading-of-the-repairs).
 
 ## Weaker, and restored
 
@@ -85,7 +85,7 @@ Each bug's page under [bugs](../bugs/README.md) tells of its script. The scripts
 | ops-fill-forgets-holes | packs | `TestAHoleOutlastsACrash`, `TestFillFindsDamageThatTheNodeHadNotMet` |
 | ops-fill-skips-entries-beside-gap | packs | `TestTheEntriesBesideAnExportsGapAreFilledIn` |
 
-Twelve more scripts that change nodes, run old releases or rotate a feed were run unchanged, and all hold.
+Twelve more scripts that change nodes, run old releases or rotate a feed were run unchanged, and all hold. [The release's check](release-0.4.0.md) has since run every script, or an adapted copy of it.
 
 ## A second reading
 
@@ -107,7 +107,7 @@ It also read the last fixes to the product, and found three faults. One is [fixe
 
 A third model, which wrote none of them, read every change to an existing test, to `internal/lab` and to `.ci` since fd7ffc0. It also searched the unchanged tests for three things that the product's
 changes could have made easy: filler that now compresses, confined clients that can now take a detour, and loads that now share more signatures. Its runs had 16 cores of a machine whose load average was 45 to 115 on 32.
-**Nobody else has checked its repairs.**
+Its repairs have had [a second reading](#a-second-reading-of-the-repairs).
 
 No rate, duration, seed or bound of the fault suite was changed. The search found [one bug in the product](../bugs/links/compressed-ballast.md).
 
@@ -158,7 +158,7 @@ A search for repeated runs of six lines found 108 pairs with a new side. They ar
 ## The changes since 9fb2bc5
 
 A fourth model, which wrote none of them, read every change to the fault suite, the simulator, the known issues, the tests of links, the SDK's timed tests and `.ci/run`, up to 7a26691d.
-Unless it says otherwise, its runs had 16 cores of a machine whose load average was 40 to 75 on 32. **Nobody else has checked its repairs.** It did not run the planted bugs.
+Unless it says otherwise, its runs had 16 cores of a machine whose load average was 40 to 75 on 32. Its repairs have had [a second reading](#a-second-reading-of-the-repairs). It did not run the planted bugs.
 
 ### Known issues that had left the list
 
@@ -227,3 +227,39 @@ The review read each row of [their table](fault-tests-reviewed.md#where-the-loos
 
 The next record's driver narrows those excuses. The review read its other changes after a failed run, and each is right: a conflict from one node counts if the ledger has the rival that it names,
 a feed must hold a bill that is offered to its member, and `offer-lapsed` and `other-approval` may be "not now". The manual had left that case out of a feed, and now has it.
+
+## A second reading of the repairs
+
+A fifth model, which wrote none of them, read the three reviewers' own repairs and the changes to fault tests up to 41d0420e. Where it could, it took a defence out of the product and ran the test.
+Its runs shared 16 cores, at a load average of 4 to 60 on 32.
+
+| change | verdict | evidence |
+|---|---|---|
+| No second node masks an answer, 51382ada | Stricter | With `n4` skipping its read barrier, the short form of `each` breaks `fresh-reads`. |
+| Version 3 in the simulator and `denial-holds`, 51382ada; `decay`, 861ea592; real joiners, 35d39336 | Stricter | By reading. Each only adds a case or a check. |
+| Random filler, no detour for the client of a lagging node, and the bounds on a backlog: dedfb0db, 39ba98db | Stricter than what each replaced | By reading. The flood repeats 64 random values, 4 MB in all, which is more than a bundle holds. |
+| The handshakes at a paused node, 4a953816 | As strict as in 0.3.0 | The limit is one again. It and the two new tests pass. |
+| The links' tests, the bad line and the full log, 9cde40ab; the rest of two waits, 0f266bf3 | Stricter than what each replaced | By reading. The older story of slow clocks keeps its steps. |
+| `TestBacklogsAndDetours` in CI, 9cde40ab | As strict as the three scripts | It excuses the same three promises. Like them, it fails nothing if a run ends in an error, and CI's log no longer says when that has happened. |
+| The liar's wrapper, adcb34cd | As strict | Every frame still passes the same plot. |
+| Short runs, cb0891d1 | As strict in CI | `TIDEWATER_TEST_ALL` overrides each new skip. A plain `go test` loses `amnesia` and some other long tests. |
+| The client's new tests, a1a4d3f4 | Stricter | The older test only has its set-up moved. Each of the four fixes was taken out in turn, and its test failed. |
+| The wait before the first bundle is spoiled, 41d0420e | As strict | It comes before the fault, and the test still demands the loss. |
+| `turncoat`, 169cf994 | **Too weak, and strengthened** | See below. |
+
+**`turncoat` passed with both rules of elections taken out.** One rule is that a voter refuses a candidate whose log is behind its own, and the other is that the winner's log must cover the voters' marks.
+There were two causes. The voter with the writes reached the liar as soon as it reached those behind, so it could win by itself. And when a voter behind was made to win, no fork followed, since
+the honest voter knew the writes to be committed and refused the winner's entries. The scenario did fail, with a fork, when half of the voters counted as a majority.
+
+The voter with the writes now meets those behind a second before it meets the liar, and the run fails if one of them leads. The old steps follow unchanged.
+
+| taken out | old `turncoat` | new `turncoat` |
+|---|---|---|
+| nothing | passes | passes |
+| the comparison of logs | passes | passes, since the marks suffice |
+| the marks | passes | passes, since the honest voter refuses its vote |
+| both | **passes** | fails |
+
+So only the simulator holds the marks by themselves: six of its tests of liars fail without them. The first form of the new check was wrong, and failed the sound product at seed 2 in the two rounds in which the liar led.
+Such a liar feeds those behind for half a second before it resigns, so in the round that was traced the winner had all 2,333 entries. The check now applies only if their logs are in fact short, and those rounds remain weak.
+It then passed that seed, two rounds with 12 voters at 500 writes/s, and three runs under the race detector. **Nobody else has checked this repair.**
