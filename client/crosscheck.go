@@ -43,15 +43,15 @@ type crossCheck[T any] struct {
 	question question
 	matter   matter[T]
 
-	events    chan event[T]
-	over      chan struct{}
-	earlier   []word[T]     // of the last round
-	words     []word[T]     // of this one
-	began     time.Duration // when this one did
-	waiting   int           // seats of this round that have yet to bring a word
-	comparing int
-	doubted   []*node // that have failed to agree with another
-	dispute   error   // the last such failure
+	events     chan event[T]
+	over       chan struct{}
+	earlier    []word[T]     // of the last round
+	words      []word[T]     // of this one
+	began      time.Duration // when this one did
+	waiting    int           // seats of this round that have yet to bring a word
+	comparing  int
+	dissenters []*node // that have failed to agree with another
+	dispute    error   // the last such failure
 }
 
 // An event ends a seat or a comparison.
@@ -181,8 +181,8 @@ func (x *crossCheck[T]) noteDispute(e event[T]) {
 	x.comparing--
 	x.dispute = fmt.Errorf("nodes %s and %s do not agree: %w", e.other.node.name, e.from.node.name, e.err)
 	for _, n := range []*node{e.from.node, e.other.node} {
-		if !errors.Is(e.err, errIncomparable) && !slices.Contains(x.doubted, n) {
-			x.doubted = append(x.doubted, n)
+		if !errors.Is(e.err, errIncomparable) && !slices.Contains(x.dissenters, n) {
+			x.dissenters = append(x.dissenters, n)
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (x *crossCheck[T]) noteDispute(e event[T]) {
 // shunOutvoted has reads pass over the nodes that were in a dispute and had no part in its end, so that a node which
 // lies or lags does not cost every read a second round.
 func (x *crossCheck[T]) shunOutvoted(end event[T]) {
-	for _, n := range x.doubted {
+	for _, n := range x.dissenters {
 		if n != end.from.node && (end.other == nil || n != end.other.node) {
 			n.shun()
 		}

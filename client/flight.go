@@ -17,10 +17,10 @@ type flight struct {
 	link       *link
 	request    entry.Request
 	id         protocol.RequestID
-	unsent     sync.WaitGroup   // until the request is signed, and queued on its link
-	unsignable error            // why it was not, if so; set before unsent is done
-	refusals   []doubtedRefusal // in its reply
-	oneBody    [1][]byte        // room for a write that is signed alone
+	unsent     sync.WaitGroup     // until the request is signed, and queued on its link
+	unsignable error              // why it was not, if so; set before unsent is done
+	refusals   []uncheckedRefusal // in its reply
+	oneBody    [1][]byte          // room for a write that is signed alone
 }
 
 // wireBytes guesses the bytes of its request or of the reply, whichever is larger.

@@ -87,9 +87,9 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 	saved, err = c.proveAndWrite(ctx, cards, write)
 	// The proofs may let in a copy of the first try that has had no answer.
 	if failure, failed := errors.AsType[*Error](err); failed && failure.Result != Refused && unproved.MayBeSaved {
-		doubtful := *failure
-		doubtful.MayBeSaved, doubtful.Until = true, max(failure.Until, unproved.Until)
-		err = &doubtful
+		unsure := *failure
+		unsure.MayBeSaved, unsure.Until = true, max(failure.Until, unproved.Until)
+		err = &unsure
 	}
 	return id, saved, err
 }

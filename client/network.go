@@ -135,7 +135,7 @@ func (w *network) distrust(n *node) {
 }
 
 func (n *node) usable() bool {
-	return n.up && n.distrusted == 0 && !n.doubted && len(n.openLinks()) > 0
+	return n.up && n.distrusted == 0 && !n.contradicted && len(n.openLinks()) > 0
 }
 
 // update picks the leader and the entry node, and wakes those who wait for a change. Only a node's own
@@ -143,7 +143,7 @@ func (n *node) usable() bool {
 func (w *network) update() {
 	var leader *node
 	for _, n := range w.nodes {
-		if n.doubted = w.contradicted(n); n.usable() && n.outlook.Leader == n.name && (leader == nil || n.outlook.Term > leader.outlook.Term) {
+		if n.contradicted = w.contradicted(n); n.usable() && n.outlook.Leader == n.name && (leader == nil || n.outlook.Term > leader.outlook.Term) {
 			leader = n
 		}
 	}

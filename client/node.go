@@ -74,7 +74,7 @@ type node struct {
 	trouble      error         // why it is not up; nil until the first attempt ends
 	dialledAt    time.Duration // when the attempt began that has ended in trouble
 	distrusted   time.Duration
-	doubted      bool // see contradicted
+	contradicted bool // see contradicted
 	strikes      int  // links closed for silence lately
 	lastStrike   time.Duration
 	inDoubt      bool // see checkDoubt

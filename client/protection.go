@@ -19,13 +19,13 @@ func (s *Status) judgeProtection(lineage receipt.Lineage) {
 		return
 	}
 	slices.SortStableFunc(voters, func(a, b NodeStatus) int { return cmp.Compare(b.Commit, a.Commit) })
-	doubters := slices.DeleteFunc(slices.Clone(voters), func(n NodeStatus) bool { return n.BearsDishonestMember })
-	if len(doubters) == 0 || doubters[0].Commit < voters[0].Commit && 2*len(doubters) < len(voters) {
+	deniers := slices.DeleteFunc(slices.Clone(voters), func(n NodeStatus) bool { return n.BearsDishonestMember })
+	if len(deniers) == 0 || deniers[0].Commit < voters[0].Commit && 2*len(deniers) < len(voters) {
 		s.Weakness = s.earlierWeakness(lineage)
 		s.BearsDishonestMember = s.Weakness == ""
 		return
 	}
-	s.Weakness = cmp.Or(doubters[0].Weakness, "the release of "+doubters[0].Name+" does not prove its elections")
+	s.Weakness = cmp.Or(deniers[0].Weakness, "the release of "+deniers[0].Name+" does not prove its elections")
 }
 
 // earlierWeakness finds an earlier set in which one liar could still gather a majority, from voters that have not heard of that set's end.

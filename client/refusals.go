@@ -21,8 +21,8 @@ import (
 // refusalPatience bounds one attempt to confirm refusals. It is enough for an election.
 const refusalPatience = 2 * time.Second
 
-// A doubtedRefusal is one node's refusal of a write, until another member's node has been asked.
-type doubtedRefusal struct {
+// A uncheckedRefusal is one node's refusal of a write, until another member's node has been asked.
+type uncheckedRefusal struct {
 	write    *outbox.Write
 	result   protocol.Result
 	position uint64 // as in Error
@@ -116,7 +116,7 @@ func (f *flight) askAgain() *protocol.WriteReply {
 }
 
 // agreedRefusal returns the error that ends the write at an index of what has been agreed, or nil if it is still open.
-func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *Error {
+func (d *uncheckedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *Error {
 	if shared == nil {
 		return nil
 	}
@@ -138,10 +138,10 @@ func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *
 
 // confirm finishes the refused writes of a flight, or sends them again. Its other writes have had their results.
 // order is the client's Order when they were refused.
-func (f *flight) confirm(doubted *outbox.Flight, order *receipt.Trust) {
-	second := &flight{Flight: doubted, writer: f.writer, link: f.link}
+func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
+	second := &flight{Flight: unchecked, writer: f.writer, link: f.link}
 	for _, d := range f.refusals { // but for those that had been given up
-		if next := len(second.refusals); next < len(doubted.Writes) && d.write == doubted.Writes[next] {
+		if next := len(second.refusals); next < len(unchecked.Writes) && d.write == unchecked.Writes[next] {
 			second.refusals = append(second.refusals, d)
 		}
 	}

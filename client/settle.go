@@ -47,7 +47,7 @@ func deliver(outcomes []outcome) {
 // copies that have none. It needs writer.mu.
 func weigh(write *outbox.Write, cause *Error, judged bool) *Error {
 	// A rule's refusal comes after the lookup of duplicates and holds for ever, so it covers every copy.
-	until, mayBeSaved := write.Doubt()
+	until, mayBeSaved := write.Recheck()
 	if !mayBeSaved || judged && cause.Result == Refused {
 		return cause
 	}
@@ -90,7 +90,7 @@ func (f *flight) carryOut(r ruling) {
 	} else if i < 0 && r.wrote {
 		w.holdup = nil
 	}
-	doubted := w.box.Settle(now, f.Flight, r.fates, r.setback)
+	unchecked := w.box.Settle(now, f.Flight, r.fates, r.setback)
 	for i, found := range r.findings {
 		if r.fates[i].Step == outbox.Nothing {
 			continue
@@ -104,9 +104,9 @@ func (f *flight) carryOut(r ruling) {
 	w.rouse()
 	crowded := w.box.Flying() > 0
 	w.mu.Unlock()
-	if doubted != nil {
+	if unchecked != nil {
 		order := c.Order()
-		c.background.Go(func() { f.confirm(doubted, order) })
+		c.background.Go(func() { f.confirm(unchecked, order) })
 	}
 	if crowded {
 		c.session.Store(certified) // which covers the replies that follow, so that they need not wait for the profile
@@ -135,8 +135,8 @@ func (f *flight) settle(reply *protocol.WriteReply, saved []Saved) {
 			judged = max(judged, result.Position+1)
 			continue
 		}
-		if fates[i], findings[i] = deny(result, judged, expired, n.trusted); fates[i].Step == outbox.Doubted {
-			d := doubtedRefusal{f.Writes[i], *result, findings[i].cause.Position, n.client.provedConflict(result, f.Writes[i].Body)}
+		if fates[i], findings[i] = deny(result, judged, expired, n.trusted); fates[i].Step == outbox.Unchecked {
+			d := uncheckedRefusal{f.Writes[i], *result, findings[i].cause.Position, n.client.provedConflict(result, f.Writes[i].Body)}
 			if d.proved != nil && n.client.elapsed() > d.write.Call.Began()+provedPatience {
 				fates[i].Step, findings[i].cause, findings[i].seen = outbox.Final, d.proved, d.proved.Position+1
 			} else {
@@ -168,7 +168,7 @@ func deny(result *protocol.Result, size uint64, expired, trusted bool) (outbox.F
 	switch {
 	case meetsLoss(result):
 		if fate.Step = outbox.Denied; !trusted {
-			fate.Step = outbox.Doubted
+			fate.Step = outbox.Unchecked
 		}
 	case unknown && (result.Rule == protocol.RuleNoHistory || result.Rule == protocol.RuleRepeatWaits):
 		fate.Step = outbox.UsedUp
@@ -178,7 +178,7 @@ func deny(result *protocol.Result, size uint64, expired, trusted bool) (outbox.F
 		}
 		switch found = (finding{cause: found.cause.unjudged(), judged: true, seen: size}); {
 		case found.cause.Result != NotNow && !trusted:
-			fate.Step = outbox.Doubted
+			fate.Step = outbox.Unchecked
 		case found.cause.Result == Refused:
 			fate.Step = outbox.Final
 		default:

@@ -65,8 +65,8 @@ func (c *Call) Began() time.Duration { return c.began }
 // Finished tells whether all the writes of a submitted call have a result.
 func (c *Call) Finished() bool { return c.unfinished == 0 }
 
-// Doubt tells whether a copy of the write has had no answer, and until which ledger time that copy can be saved.
-func (w *Write) Doubt() (until entry.Time, mayBeSaved bool) { return w.until, w.unanswered > 0 }
+// Recheck tells whether a copy of the write has had no answer, and until which ledger time that copy can be saved.
+func (w *Write) Recheck() (until entry.Time, mayBeSaved bool) { return w.until, w.unanswered > 0 }
 
 func (w *Write) cost() int { return len(w.Body) + writeCost }
 

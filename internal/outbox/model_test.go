@@ -102,8 +102,8 @@ func (m *model) step() {
 		return
 	}
 	a := draw(m.random, &m.answers)
-	if doubted := m.Settle(m.now, a.flight, a.fates, a.setback); doubted != nil {
-		m.sent = append(m.sent, doubted)
+	if unchecked := m.Settle(m.now, a.flight, a.fates, a.setback); unchecked != nil {
+		m.sent = append(m.sent, unchecked)
 	}
 	for i, fate := range a.fates {
 		if fate.Step != Nothing {
@@ -131,7 +131,7 @@ func (m *model) judge(f *Flight) {
 		}
 		m.closed[w.Index], a.fates[i] = true, Fate{Step: Final}
 		if m.random.IntN(10) == 0 {
-			a.fates[i].Step = []Step{Denied, Doubted, Doubted, Again, UsedUp}[m.random.IntN(5)]
+			a.fates[i].Step = []Step{Denied, Unchecked, Unchecked, Again, UsedUp}[m.random.IntN(5)]
 		}
 	}
 	m.settled[f], m.answers = reach == len(f.Writes), append(m.answers, a)

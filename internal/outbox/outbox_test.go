@@ -301,7 +301,7 @@ func TestARecalledWriteKeepsItsTurnBesideOneThatWasRefused(t *testing.T) {
 		return r.takeOff()[0]
 	}
 	first, second, refused := send(0), send(0), send(1)
-	r.settle(Again, NoSetback, r.Settle(r.now, refused, []Fate{{Step: Doubted}}, NoSetback))
+	r.settle(Again, NoSetback, r.Settle(r.now, refused, []Fate{{Step: Unchecked}}, NoSetback))
 	r.now += 10 * time.Millisecond
 	r.takeOff()
 	r.Route(r.now, false, func(f *Flight) bool { return f != first })

@@ -13,11 +13,11 @@ type Step byte
 
 // The steps. Only Final counts in the answer to a flight that has been given up, since another attempt is under way then.
 const (
-	Nothing Step = iota
-	Final        // it is saved or refused, which covers every copy
-	Denied       // it ends, though another copy may yet be saved
-	Doubted      // it would end, but another node must confirm that
-	Again        // it is sent again
+	Nothing   Step = iota
+	Final          // it is saved or refused, which covers every copy
+	Denied         // it ends, though another copy may yet be saved
+	Unchecked      // it would end, but another node must confirm that
+	Again          // it is sent again
 	// UsedUp means that an entry has taken its version or reference. It is sent again to learn whether that entry is its
 	// own. No other can be, so it holds no later write back.
 	UsedUp
@@ -36,10 +36,10 @@ const (
 // Settle takes the end of a flight's call, with a fate for each write. It leaves Final or Denied in the fates of the
 // writes that have ended just now, whose callers the owner must tell, and Nothing in the others.
 //
-// If some writes are doubted, it returns a flight of those. The owner sends that through another node, and settles it in turn.
-func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setback) (doubted *Flight) {
+// If the fate of some writes is Unchecked, it returns a flight of those. The owner sends that through another node, and settles it in turn.
+func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setback) (unchecked *Flight) {
 	current := o.land(f) || f.checking
-	var again, repeats, doubts []*Write
+	var again, repeats, refused []*Write
 	for i, w := range f.Writes {
 		step, ended := fates[i].Step, false
 		if fates[i].Harmless {
@@ -49,8 +49,8 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 		case step == Final || step == Denied && current:
 			ended = o.finish(w, step == Final)
 		case !current || w.finished:
-		case step == Doubted:
-			doubts = append(doubts, w)
+		case step == Unchecked:
+			refused = append(refused, w)
 		case step == UsedUp:
 			o.precedence.leave(w)
 			repeats = append(repeats, w)
@@ -83,7 +83,7 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 	case len(again)+len(repeats) == 0 && !f.checking:
 		o.succeed(now, f)
 	}
-	return doubt(f, doubts)
+	return recheck(f, refused)
 }
 
 func (f *Flight) doomFollowers() {
@@ -119,16 +119,16 @@ func (f *Flight) part(b *batch, writes []*Write) *batch {
 	return b
 }
 
-func doubt(f *Flight, writes []*Write) *Flight {
+func recheck(f *Flight, writes []*Write) *Flight {
 	if len(writes) == 0 {
 		return nil
 	}
-	doubted := &Flight{Expiry: f.Expiry, from: f.from, round: f.round, checking: true}
-	f.part(&doubted.batch, writes).unordered = true
+	unchecked := &Flight{Expiry: f.Expiry, from: f.from, round: f.round, checking: true}
+	f.part(&unchecked.batch, writes).unordered = true
 	for _, w := range writes {
 		w.unanswered++
 	}
-	return doubted
+	return unchecked
 }
 
 func (o *Outbox) succeed(now time.Duration, f *Flight) {

@@ -49,7 +49,7 @@ type Flight struct {
 	flying    int    // in its lane then
 	beside    int    // in both lanes then, without itself
 	index     int    // in Outbox.flights, counted from 1; 0 once it has landed
-	checking  bool   // it is in no window: see Doubted
+	checking  bool   // it is in no window: see Unchecked
 }
 
 // Bytes returns the size of the writes' bodies.

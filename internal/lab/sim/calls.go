@@ -175,7 +175,7 @@ func checkException(p *process, c *call, committed *record, version uint64, e *i
 		if version <= c.floor.version {
 			fail("fresh-denial", "%s says that version %d is still to come; a client held %d", p.name, version, c.floor.version)
 		}
-		if c.Doubtful {
+		if c.MayBeSaved {
 			return toldUnknown
 		}
 		return toldNotNow

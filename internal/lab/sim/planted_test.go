@@ -186,11 +186,11 @@ var plantedBugs = []plantedBug{
 	}},
 	// "Not now" hides that the request was forwarded again.
 	{"forget-copies", []edit{
-		inIntake("desk.go", "			d.judged.push(b)", "b.Doubtful = false\nd.judged.push(b)"),
+		inIntake("desk.go", "			d.judged.push(b)", "b.MayBeSaved = false\nd.judged.push(b)"),
 	}},
 	// An unanswered request is "not saved" once its time is up.
 	{"expiry-by-clock", []edit{
-		inIntake("desk.go", "case b.Doubtful:", "case b.Doubtful && b.Verdict.Fate == Judged:"),
+		inIntake("desk.go", "case b.MayBeSaved:", "case b.MayBeSaved && b.Verdict.Fate == Judged:"),
 	}},
 	// A link may deliver a forwarded request twice.
 	{"forward-twice", []edit{
@@ -353,7 +353,7 @@ var nodeBugs = []plantedBug{
 
 // packageBugs are caught by the tests of the package that holds them.
 var packageBugs = []plantedBug{
-	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if doubtful {", "} else if false {"}}},
+	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if mayBeSaved {", "} else if false {"}}},
 	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: protocol.RuleNoHistory`, `protocol.Refused, Rule: protocol.RuleNoHistory`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
 	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},

@@ -165,9 +165,9 @@ func (f *flight) answered(w *world, p *process) {
 	for _, e := range f.Verdict.Exceptions {
 		switch expired := f.Verdict.Time > f.sent.Expiry; {
 		case e.Why == intake.Earlier:
-		case e.Why == intake.Unreached || expired || e.Why == intake.NotNow && f.Doubtful:
+		case e.Why == intake.Unreached || expired || e.Why == intake.NotNow && f.MayBeSaved:
 			w.count("writes sent again")
-			fates[e.Write], setback = outbox.Fate{Step: outbox.Again, Harmless: !f.Doubtful}, outbox.Pause
+			fates[e.Write], setback = outbox.Fate{Step: outbox.Again, Harmless: !f.MayBeSaved}, outbox.Pause
 		case e.Why == intake.NotNow:
 			fates[e.Write] = outbox.Fate{Step: outbox.Denied, Harmless: true}
 		default:
@@ -200,7 +200,7 @@ func (f *flight) settle(fates []outbox.Fate, setback outbox.Setback) {
 // end tells a write's caller, and checks what it is told.
 func (s *sender) end(ended *outbox.Write, saved bool) {
 	write := s.writes[ended.Index]
-	_, mayBeSaved := ended.Doubt()
+	_, mayBeSaved := ended.Recheck()
 	if write.ended, write.saved = s.now, saved; !saved && !mayBeSaved {
 		s.sawDenial("the outbox of "+s.member, string(write.Body()), toldNotNow)
 	} else if saved && !s.isCertified(string(write.Body())) {

@@ -29,7 +29,7 @@ const signedFile = "signed-plan.json"
 // Risk is a kind of objection to a plan that a member may overrule.
 type Risk string
 
-// The doubts.
+// The risks.
 const (
 	RiskLoss        Risk = "loss"        // the base lacks something that the member or the pool has
 	RiskTime        Risk = "time"        // ledger time would go on from well past the member's clock

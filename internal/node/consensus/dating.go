@@ -193,7 +193,7 @@ type ClockHealth struct {
 }
 
 func (d *dater) clockHealth(follows bool) ClockHealth {
-	h := ClockHealth{Jump: d.clock.wall.doubted(), PastMembers: d.clock.check.held}
+	h := ClockHealth{Jump: d.clock.wall.pendingJump(), PastMembers: d.clock.check.held}
 	if wait := d.leap.wait; wait > 0 && !follows { // a follower may just be behind
 		h.Leap, h.LeapWait = d.undated(), wait
 	}

@@ -15,7 +15,7 @@ type Health struct {
 	LeaderStalls bool          // this node follows a leader which says that its writes get nowhere
 	// Stalled are, at the leader, the followers that answer but do not store what they are sent.
 	Stalled []string
-	// Unheard are the voters that this node must hear from, since its disk is in doubt or cut short.
+	// Unheard are the voters that this node must hear from, since its disk is unproven or cut short.
 	Unheard []string
 	Clock   ClockHealth
 	// Sets has the voters of both sets during a transition.

@@ -25,7 +25,7 @@ func (c *Core) holdsPrefix(m *Message) bool {
 		if m.Size <= c.commit || m.Size == c.log.Size() || c.log.StartsUnit(m.Size) {
 			f.matchTo(m.Size, m.Origin != "")
 		}
-	} else if f.doubt(m.Size); !f.secondHand(m) && m.Size <= c.commit {
+	} else if f.distrustRelayed(m.Size); !f.secondHand(m) && m.Size <= c.commit {
 		c.refuse(m.Size, false, RefusedInvalid, errors.New("the entries before it are not those that this node has committed"))
 	}
 	return tree == m.Tree
@@ -104,8 +104,8 @@ func (f *following) matchTo(size uint64, hearsay bool) {
 	}
 }
 
-// doubt is for a leader's log that differs within so many entries. All that rests on a relay's word may then be false.
-func (f *following) doubt(size uint64) {
+// distrustRelayed is for a leader's log that differs within so many entries. All that rests on a relay's word may then be false.
+func (f *following) distrustRelayed(size uint64) {
 	if size <= f.matched {
 		f.matched = f.sure
 	}

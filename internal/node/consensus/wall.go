@@ -35,8 +35,8 @@ func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entr
 	return min(offset, s.believed)
 }
 
-// doubted returns the length of a jump ahead that is not yet believed, or 0.
-func (s *steadyWall) doubted() time.Duration { return max(0, between(s.believed, s.latest)) }
+// pendingJump returns the length of a jump ahead that is not yet believed, or 0.
+func (s *steadyWall) pendingJump() time.Duration { return max(0, between(s.believed, s.latest)) }
 
 // FirstWall returns the wall time at which Now.Elapsed was 0, as the node believes it now. A core believes its first
 // reading, so the next one of this process must count on from that.

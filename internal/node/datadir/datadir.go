@@ -190,14 +190,14 @@ func (d *Data) open(c Config, found survey) (err error) {
 // removed or mounted over, and the cure is to close them and open them again. Any goroutine may call it.
 func (d *Data) Check() error { return cmp.Or(d.guard.check(), d.Ledger.Failure()) }
 
-// Replayable tells whether the ledger has no rift, no known hole or doubted remote pack from the state's position on, and the
+// Replayable tells whether the ledger has no rift, no known hole or suspect remote pack from the state's position on, and the
 // tree's edge at that position. It must not run beside the state's ordered goroutine.
 func (d *Data) Replayable() bool {
 	if _, rift := d.Ledger.Rift(); rift {
 		return false
 	}
 	from := d.State.Size()
-	if d.Ledger.Doubts(from) {
+	if d.Ledger.HasSuspectPack(from) {
 		return false
 	} else if from < d.Ledger.Size() {
 		if _, err := merkle.EdgeAt(d.Ledger, from); errors.Is(err, ledger.ErrMissing) {

@@ -33,9 +33,9 @@ type Batch struct {
 
 	// These are set once it is finished.
 	Verdict Verdict // with any fate but Judged it says nothing else
-	// Doubtful says that some copy has had no verdict that holds, and may have been saved or be saved yet.
+	// MayBeSaved says that some copy has had no verdict that holds, and may have been saved or be saved yet.
 	// The client may then be told "saved" or "refused", which are true of every copy, but not "busy" or "not now".
-	Doubtful bool
+	MayBeSaved bool
 	// Excerpt, if not nil, shows that the verdict holds, though this node has yet to commit that far.
 	Excerpt *Excerpt
 
@@ -207,7 +207,7 @@ func (d *Desk) recall(now time.Duration) {
 
 func (d *Desk) giveUpCopy(now time.Duration, b *Batch) {
 	d.land(b)
-	b.Doubtful = true
+	b.MayBeSaved = true
 	d.requeue(now, b)
 }
 
@@ -304,7 +304,7 @@ func (d *Desk) release(now time.Duration, status *replica.Status) {
 			known = b.at
 			d.finish(d.judged.pop(), Judged)
 		case reached || status.CommitTerm > b.at.Term || now-d.ledAt > batchTimeout:
-			b.Doubtful = true
+			b.MayBeSaved = true
 			d.requeue(now, d.judged.pop())
 		default:
 			return
@@ -351,7 +351,7 @@ func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room i
 		}
 		d.dequeue(l)
 		switch {
-		case b.Doubtful:
+		case b.MayBeSaved:
 			d.finish(b, Unknown)
 		case status.Leader == "":
 			d.finish(b, NoLeader)

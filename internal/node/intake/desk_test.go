@@ -100,8 +100,8 @@ func TestAVerdictWaitsForItsVeryRootEntry(t *testing.T) {
 			} else {
 				s.expect(1)
 			}
-			if b.Doubtful == test.holds {
-				t.Errorf("doubtful: %v", b.Doubtful)
+			if b.MayBeSaved == test.holds {
+				t.Errorf("doubtful: %v", b.MayBeSaved)
 			}
 		})
 	}
@@ -279,7 +279,7 @@ func TestAFalseVerdictHoldsUpNoOther(t *testing.T) {
 			s.now += retryAfter
 			s.follow("n2", 2)
 			s.commit(2, 7)
-			if s.expect(1); !misled.Doubtful {
+			if s.expect(1); !misled.MayBeSaved {
 				t.Error("the misled batch is sent again, and leaves no doubt")
 			}
 		})

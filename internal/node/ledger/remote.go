@@ -34,7 +34,7 @@ type Bucket interface {
 type remotePack struct {
 	pack.Object
 	root    merkle.Hash // of its segment, from the node's own tree
-	doubted atomic.Bool // a read of it has failed
+	suspect atomic.Bool // a read of it has failed
 }
 
 // remotes lists the remote packs.
@@ -86,7 +86,7 @@ func (a *archive) saveRemotes() error {
 	for _, segment := range slices.Sorted(maps.Keys(r.packs)) {
 		p := r.packs[segment]
 		b = entry.AppendUint(append(append(entry.AppendUint(b, segment), p.root[:]...), p.Name.Hash[:]...), uint64(p.Size))
-		b = entry.AppendBool(b, p.doubted.Load())
+		b = entry.AppendBool(b, p.suspect.Load())
 	}
 	r.mutex.RUnlock()
 	err := disk.ReplaceFile(a.fs, r.path, disk.Seal(b, 0, 0))
@@ -110,7 +110,7 @@ func (a *archive) loadRemotes(files []*file) error {
 		s := Subtree{Level: a.segmentHeight, Index: r.Below(math.MaxInt64 >> a.segmentHeight)}
 		p := &remotePack{root: r.Hash()}
 		p.Name, p.Size = pack.Name{First: s.First(), End: s.End(), Hash: r.Hash()}, int64(r.Below(math.MaxInt64))
-		p.doubted.Store(r.Bool())
+		p.suspect.Store(r.Bool())
 		listed[s], roots[s] = p, p.root
 	}
 	if version != format || r.Finish(remoteName) != nil {
@@ -152,13 +152,13 @@ func (l *Ledger) UseBucket(b Bucket) {
 // Remote returns the positions of the remote packs, in ascending order. The result must not be changed.
 func (l *Ledger) Remote() []Span { return l.archive.remotes.spans.list() }
 
-// Doubts tells whether a read has failed of a remote pack that ends after a position, and the pack has yet to be read back again.
-func (l *Ledger) Doubts(from uint64) bool {
+// HasSuspectPack tells whether a read has failed of a remote pack that ends after a position, and the pack has yet to be read back again.
+func (l *Ledger) HasSuspectPack(from uint64) bool {
 	r := &l.archive.remotes
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, p := range r.packs {
-		if p.Name.End > from && p.doubted.Load() {
+		if p.Name.End > from && p.suspect.Load() {
 			return true
 		}
 	}

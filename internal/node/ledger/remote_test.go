@@ -89,7 +89,7 @@ func TestRemotePacksServeAllAndAStartDoesNotReadThem(t *testing.T) {
 	}
 	must(t, differs(d.Ledger, d.synced))
 	scrub(t, d.Ledger)
-	if entries, err := d.Read(0, d.Size(), math.MaxInt); err != nil || !slices.EqualFunc(entries, d.synced.entries, bytes.Equal) || d.Doubts(0) {
+	if entries, err := d.Read(0, d.Size(), math.MaxInt); err != nil || !slices.EqualFunc(entries, d.synced.entries, bytes.Equal) || d.HasSuspectPack(0) {
 		t.Errorf("reading all gives %d entries (%v)", len(entries), err)
 	}
 }
@@ -141,11 +141,11 @@ func TestADamagedRemotePackIsNeverServedNorReliedOn(t *testing.T) {
 		d.reopenWith(b)
 		must(t, serves(d.Ledger, d.synced, true))
 		scrub(t, d.Ledger)
-		if d.reopenWith(b); !d.Doubts(63) || d.Doubts(64) {
+		if d.reopenWith(b); !d.HasSuspectPack(63) || d.HasSuspectPack(64) {
 			t.Fatalf("harm %d casts no doubt on its pack, or on others too", i)
 		}
 		b.packs[o.Name] = sound
-		if must(t, d.Rely(o, always, unpaced)); d.Doubts(0) {
+		if must(t, d.Rely(o, always, unpaced)); d.HasSuspectPack(0) {
 			t.Fatal("the doubt outlasts a sound reading")
 		}
 	}

@@ -272,13 +272,13 @@ func (r *remoteReader) away(err error) error {
 		r.cache.pages.clear()
 		err = ErrRemoteDamaged
 	}
-	if r.remotes.bucket != nil && !errors.Is(err, ErrBucketDown) && !r.pack.doubted.Swap(true) {
+	if r.remotes.bucket != nil && !errors.Is(err, ErrBucketDown) && !r.pack.suspect.Swap(true) {
 		r.remotes.changed.Store(true) // A replay that has failed must not be tried again at once.
 	}
 	return awayError{err}
 }
 
-// ErrBucketDown is for a Bucket to wrap when it does not even try a read, which then casts no doubt on the pack.
+// ErrBucketDown is for a Bucket to wrap when it does not even try a read, which then does not make the pack suspect.
 var ErrBucketDown = errors.New("the node waits for it to answer again")
 
 func isLoss(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) }

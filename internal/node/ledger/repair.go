@@ -80,7 +80,7 @@ func (l *Ledger) Archived() uint64 { return l.archive.size.Load() }
 func (l *Ledger) BundleEntries() uint64 { return 1 << l.options.BundleHeight }
 
 // Check reads about maxBytes of an archived span past the page cache, and checks it against the tree. It returns
-// where it stopped. What fails becomes a hole, or casts doubt on its remote pack. Any goroutine may call it.
+// where it stopped. What fails becomes a hole, or makes its remote pack suspect. Any goroutine may call it.
 func (l *Ledger) Check(span Span, maxBytes int) (end uint64, err error) {
 	span.End = min(span.End, l.Archived())
 	if r := l.remoteReader(span.First, 0); r != nil {

@@ -20,7 +20,7 @@ type Segment struct {
 	DiskBytes int64       // of the files that serve it
 	Full      pack.Object // its sound and full pack on the disk, or zero
 	Remote    pack.Object // its remote pack, or zero
-	Doubted   bool        // a read of the remote pack has failed since that was read back
+	Suspect   bool        // a read of the remote pack has failed since that was read back
 	Holes     bool
 }
 
@@ -43,7 +43,7 @@ func (l *Ledger) Segment(number uint64) Segment {
 		}
 	}
 	if p := a.remoteAt(s.First); p != nil {
-		s.Remote, s.Doubted = p.Object, p.doubted.Load()
+		s.Remote, s.Suspect = p.Object, p.suspect.Load()
 	}
 	s.Holes = len(a.holes.within(s.Span)) > 0
 	return s
@@ -145,7 +145,7 @@ func (l *Ledger) CheckRemote(o pack.Object, span Span, pace func(int) error) err
 // against the tree, however recently that was done. Only then does it ask whether it still may. If so, it records the pack
 // durably, which closes the segment's holes, and last removes the segment's packs from the disk.
 //
-// For a pack that is remote already, the reading ends any doubt, whatever the answer.
+// For a pack that is remote already, the reading ends any suspicion, whatever the answer.
 func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) error {
 	a, span := l.archive, Span{o.Name.First, o.Name.End}
 	p, err := a.checkRemote(o, span, pace)
@@ -153,7 +153,7 @@ func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) erro
 		return err
 	}
 	if old := a.remoteAt(span.First); old != nil && old.Object == o {
-		old.doubted.Store(false)
+		old.suspect.Store(false)
 	}
 	if !may() || span.End > l.secured.Load() { // A start would not take up a pack past its base.
 		return nil

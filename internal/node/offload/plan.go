@@ -96,7 +96,7 @@ func (k *Keeper) plan() *plan {
 func choose(s ledger.Segment, sound, damaged []pack.Object, due bool) job {
 	j := job{Segment: s}
 	switch {
-	case s.Remote != pack.Object{} && (s.Doubted || slices.Contains(damaged, s.Remote)):
+	case s.Remote != pack.Object{} && (s.Suspect || slices.Contains(damaged, s.Remote)):
 		j.action, j.pack = recheck, s.Remote
 	case len(sound) > 0 && due && (s.Holes || s.DiskBytes > 0):
 		j.action, j.pack = rely, sound[0]

@@ -134,7 +134,7 @@ func (c *Counter) firstFiles() []string {
 }
 
 // inherit adds to the value what the counter of release 0.1.0 says, and tells whether there is one. It is not known
-// whether that release ran before or after a later one, so the stamps that the later one has made are in doubt too.
+// whether that release ran before or after a later one, so the stamps that the later one has made are unproven too.
 func (c *Counter) inherit() (found bool, err error) {
 	for _, path := range c.firstFiles() {
 		info, err := c.stat(path)
@@ -150,7 +150,7 @@ func (c *Counter) inherit() (found bool, err error) {
 		old := decodeEarlier(data, 0)
 		advanced, lost := old.last != Stamp{}, old.writes == 0 && info.Size() > 0
 		if found = true; advanced || lost {
-			c.inherited, c.doubtedUntil, c.vouched = inheritance{Start: old.start, Last: old.last}, c.start, vouching{}
+			c.inherited, c.unprovenUntil, c.vouched = inheritance{Start: old.start, Last: old.last}, c.start, vouching{}
 		}
 	}
 	return found, nil

@@ -7,12 +7,12 @@ import "errors"
 // Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is
 // from an earlier start of this counter and not behind it, or the operator has vouched for it.
 func (c *Counter) Trusts(stamp Stamp) bool {
-	return c.fits(stamp) && stamp.Start > c.doubtedUntil || stamp != Stamp{} && stamp == c.vouched.Disk
+	return c.fits(stamp) && stamp.Start > c.unprovenUntil || stamp != Stamp{} && stamp == c.vouched.Disk
 }
 
 func (c *Counter) fits(stamp Stamp) bool { return !stamp.Before(c.last) && stamp.Start < c.start }
 
-// MayOwn tells whether a disk is in doubt, on a node that release 0.1.0 has run. Nothing shows such a disk to be
+// MayOwn tells whether a disk is unproven, on a node that release 0.1.0 has run. Nothing shows such a disk to be
 // old or another node's, and nothing shows that it is not.
 func (c *Counter) MayOwn(stamp Stamp) bool {
 	return !c.Trusts(stamp) && (c.fits(stamp) || c.inherited.fits(stamp))
@@ -27,7 +27,7 @@ const lastSyncs = 32
 // An empty disk or an older one has been replaced or restored, and so may the counter have been. It gets the extent only
 // if the operator has vouched for the counter.
 func (c *Counter) Lost(stamp Stamp, damaged bool) Extent {
-	if c.last.Start > c.doubtedUntil && !c.Trusts(stamp) && (damaged || c.justBefore(stamp) || c.vouched.Counter) {
+	if c.last.Start > c.unprovenUntil && !c.Trusts(stamp) && (damaged || c.justBefore(stamp) || c.vouched.Counter) {
 		return c.extent
 	}
 	return Extent{}
@@ -82,7 +82,7 @@ func (c *Counter) VouchForDisk(stamp Stamp) error {
 // VouchForCounter takes the operator's word that the counter has not been restored from a copy.
 func (c *Counter) VouchForCounter() error {
 	return c.change(func() error {
-		if c.extent == (Extent{}) || c.last.Start <= c.doubtedUntil {
+		if c.extent == (Extent{}) || c.last.Start <= c.unprovenUntil {
 			return ErrNoExtent
 		}
 		c.vouched.Counter = true

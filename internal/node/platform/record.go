@@ -24,8 +24,8 @@ type value struct {
 	votedIn  uint64 // the term of a vote that no stamp covers, until the next advance
 	vouched  vouching
 
-	inherited    inheritance
-	doubtedUntil uint64 // release 0.1.0 may have signed after this counter's stamps of starts up to this one
+	inherited     inheritance
+	unprovenUntil uint64 // release 0.1.0 may have signed after this counter's stamps of starts up to this one
 }
 
 // record is a value as it is stored, in little-endian order, before its checksum.
@@ -38,12 +38,12 @@ type record struct {
 	VotedIn       uint64
 	Vouched       vouching
 	Inherited     inheritance
-	DoubtedUntil  uint64
+	UnprovenUntil uint64
 }
 
 // encode fills a page with the value, and returns where in the file that page goes.
 func (v *value) encode(page *[counterPageBytes]byte, place uint64) (offset int64) {
-	r := record{counterFormat, v.writes, v.start, v.last, v.founding, v.extent, v.votedIn, v.vouched, v.inherited, v.doubtedUntil}
+	r := record{counterFormat, v.writes, v.start, v.last, v.founding, v.extent, v.votedIn, v.vouched, v.inherited, v.unprovenUntil}
 	encoded, _ := binary.Append(page[:0], binary.LittleEndian, &r) // its size is fixed
 	copy(page[secondRecord:], disk.Seal(encoded, 0, place))
 	return int64(v.writes%2) * counterPageBytes
@@ -53,7 +53,7 @@ func (v *value) encode(page *[counterPageBytes]byte, place uint64) (offset int64
 func decode(data []byte, place uint64) (v value) {
 	for _, offset := range [...]int{0, secondRecord, counterPageBytes, counterPageBytes + secondRecord} {
 		if r, ok := unseal[record](data, offset, place); ok && r.Format == counterFormat && r.Writes > v.writes {
-			v = value{r.Writes, r.Start, r.Last, r.Founding, r.Extent, r.VotedIn, r.Vouched, r.Inherited, r.DoubtedUntil}
+			v = value{r.Writes, r.Start, r.Last, r.Founding, r.Extent, r.VotedIn, r.Vouched, r.Inherited, r.UnprovenUntil}
 		}
 	}
 	if v.writes == 0 {

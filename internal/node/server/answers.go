@@ -54,7 +54,7 @@ func (a *answerer) answerJudged(b *batch) {
 		}
 		if own > 0 && exceptions[0].Why == intake.Invalid {
 			b.session.fail(call.number, a.reviewSignature(b, i, exceptions[0]))
-		} else if b.late && own == call.writes && !b.Doubtful { // so no copy of it has made an entry
+		} else if b.late && own == call.writes && !b.MayBeSaved { // so no copy of it has made an entry
 			b.session.fail(call.number, errBusy)
 		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
 			b.session.fail(call.number, a.unproved(err))
@@ -99,7 +99,7 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			result.Header, _, err = a.split(position)
 			position++
 		case !exceptions[0].Final():
-			result = denial(&exceptions[0], b.Doubtful)
+			result = denial(&exceptions[0], b.MayBeSaved)
 		case room < 0:
 			result = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full", Reason: "the reply has no room for this result"}
 		default:
@@ -132,11 +132,11 @@ func (a *answerer) split(position uint64) (header, body []byte, err error) {
 	return stored[:len(stored)-len(body)], body, err
 }
 
-// denial is a rule's answer. "Not now" covers only the copy that was judged, so beside a doubtful one it must not be said.
-func denial(e *intake.Exception, doubtful bool) protocol.Result {
+// denial is a rule's answer. "Not now" covers only the copy that was judged, so it must not be said if another may be saved.
+func denial(e *intake.Exception, mayBeSaved bool) protocol.Result {
 	if e.Why == intake.Unreached {
 		result := protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort, Reason: state.CutShort.Reason}
-		if doubtful {
+		if mayBeSaved {
 			result.Rule = state.CutShort.Rule
 		}
 		return result
@@ -144,7 +144,7 @@ func denial(e *intake.Exception, doubtful bool) protocol.Result {
 	result := protocol.Result{Outcome: protocol.NotNow, Rule: e.Rule, Reason: e.Reason}
 	if e.Why == intake.Refused {
 		result.Outcome = protocol.Refused
-	} else if doubtful {
+	} else if mayBeSaved {
 		result.Outcome = protocol.Unknown
 	}
 	return result

@@ -28,9 +28,9 @@ func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 	a.Pipeline.State.Commit(1)
 	request := people.Request("bank1", 1, trade.Transfer("shipper1/B", 0, trade.Party{Member: "bank2"})) // only an issue builds on version 0
 	for name, test := range map[string]struct {
-		why      intake.Why
-		doubtful bool
-		want     protocol.Outcome
+		why        intake.Why
+		mayBeSaved bool
+		want       protocol.Outcome
 	}{
 		"not now":                     {intake.NotNow, false, protocol.NotNow},
 		"lost, then not now":          {intake.NotNow, true, protocol.Unknown},
@@ -39,7 +39,7 @@ func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 		"used by an entry not stored": {intake.Earlier, false, protocol.Unknown},
 	} {
 		b := &batch{session: &session{ctx: t.Context()}, calls: []writeCall{{writes: 1}}, committed: &pipeline.Committed{Size: 9}, readUntil: time.Now().Add(time.Hour)}
-		b.Requests, b.Doubtful, b.Verdict.Before = [][]byte{request.Append(nil)}, test.doubtful, 1
+		b.Requests, b.MayBeSaved, b.Verdict.Before = [][]byte{request.Append(nil)}, test.mayBeSaved, 1
 		if err := a.build(b, 0, 9, 0, []intake.Exception{{Why: test.why, Position: 5}}); err != nil || a.reply.Results[0].Outcome != test.want {
 			t.Errorf("%s gives %+v, %v; want the outcome %v", name, a.reply.Results, err, test.want)
 		}

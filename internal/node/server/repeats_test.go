@@ -95,9 +95,9 @@ func (a *slowArchive) connect() caller {
 }
 
 // repeat finishes a request whose writes have each met an entry in another old bundle.
-func (a *slowArchive) repeat(c caller, line string, writes int, doubtful bool) {
+func (a *slowArchive) repeat(c caller, line string, writes int, mayBeSaved bool) {
 	b, request := &batch{session: c.session, calls: []writeCall{{number: 1, writes: writes}}}, entry.Request{Member: "bank1"}
-	b.Line, b.Owner, b.Writes, b.Doubtful = line, b, writes, doubtful
+	b.Line, b.Owner, b.Writes, b.MayBeSaved = line, b, writes, mayBeSaved
 	for i := range writes {
 		request.Bodies = append(request.Bodies, repeated)
 		b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: i, Why: intake.Earlier, Position: a.next})

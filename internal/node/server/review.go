@@ -85,9 +85,9 @@ func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim
 	case e.Why == intake.Unreached && b.ShowsRival(a.ledger, request, index, claim):
 		return result
 	case e.Why != intake.Earlier:
-		return denial(&e, b.Doubtful)
+		return denial(&e, b.MayBeSaved)
 	case e.Position >= a.prover.Size: // it is too new to be proved in this reply
-		return denial(&intake.Exception{Why: intake.Unreached}, b.Doubtful)
+		return denial(&intake.Exception{Why: intake.Unreached}, b.MayBeSaved)
 	default:
 		if claim.Why != intake.Earlier || claim.Position != e.Position {
 			result = a.compareEarlier(b.session, request.Member, request.Bodies[index], e.Position)
@@ -95,7 +95,7 @@ func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim
 		if claim.Why != intake.Earlier && b.TakesLater && result.Outcome == protocol.Refused {
 			result.Position = a.own.Size() - 1
 		} else if claim.Why != intake.Earlier && result.Outcome == protocol.NotNow { // that has no position of its own
-			return denial(&intake.Exception{Why: intake.Unreached}, b.Doubtful)
+			return denial(&intake.Exception{Why: intake.Unreached}, b.MayBeSaved)
 		}
 		if result.Outcome == protocol.Refused && e.Reason != "" {
 			result.Reason += "; " + e.Reason

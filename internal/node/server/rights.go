@@ -13,8 +13,8 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// doubtEvery is how often calls under unknown keys may make a node ask the leader. Anyone can make such a key.
-const doubtEvery = 20 * time.Millisecond
+// unknownKeyEvery is how often calls under unknown keys may make a node ask the leader. Anyone can make such a key.
+const unknownKeyEvery = 20 * time.Millisecond
 
 // rights is what one roster makes of a connection's key.
 type rights struct {
@@ -69,7 +69,7 @@ func (c *session) turnAwayStranger(frame protocol.Frame) error {
 		return protocol.Failf(protocol.CodeBusy, "node %s is still finding out whether this connection's key is known", c.Name)
 	}
 	return c.answer(frame.Call, func() (protocol.Body, error) {
-		time.Sleep(doubtEvery - c.now()%doubtEvery)
+		time.Sleep(unknownKeyEvery - c.now()%unknownKeyEvery)
 		if err := c.barrier(); err != nil {
 			return nil, protocol.Failf(asFailure(err, protocol.CodeUnavailable).Code, "%v, and so whether this connection's key, which it does not know, is new", err)
 		}
