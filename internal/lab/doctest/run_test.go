@@ -41,7 +41,7 @@ var runnablePages = []string{
 }
 
 // firstPages are those that a new user follows. A plain 'go test' runs only these.
-var firstPages = []string{"README.md", "docs/tutorial.md", "docs/founding.md", "docs/trade.md", "docs/gateway.md", "docs/governance.md", "docs/auditing.md"}
+var firstPages = []string{"README.md", "docs/tutorial.md", "docs/founding.md", "docs/trade.md"}
 
 // prelude stands in for what a page does to build or test the checkout: scripts/check-release tries that for real.
 const prelude = `set -euo pipefail
@@ -81,6 +81,7 @@ func TestShellBlocksRun(t *testing.T) {
 
 // The reference pages show statements alone, so this gives them a program to stand in.
 func TestGoFragmentsRunInAnotherModule(t *testing.T) {
+	effort.Long(t)
 	var fragment string
 	for _, b := range blocks(readFile(t, "docs/sdk.md")) {
 		if b.language == "go" && fragment == "" {

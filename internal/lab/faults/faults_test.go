@@ -5,7 +5,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -54,7 +53,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "lossy", packets: true, strands: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
-			if !slices.Contains([]string{"retire", "blackout", "turncoat"}, short.scenario) {
+			if short.scenario != "retire" {
 				effort.Long(t)
 			}
 			localnettest.TakeTurnByDefault(t)

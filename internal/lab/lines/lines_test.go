@@ -109,6 +109,7 @@ func TestALinkSoonFindsThatItsPathHasWidened(t *testing.T) {
 }
 
 func TestALongerRouteIsNotThrottled(t *testing.T) {
+	effort.Long(t)
 	each(t, map[string]Quality{
 		"sound": {}, "with jitter": {Jitter: 15 * ms}, "1% lost": {Loss: 0.01}, "7% lost": {Loss: 0.07}, "10% lost": {Loss: 0.1},
 		"15% lost": {Loss: 0.15}, "3% lost, with jitter": {Loss: 0.03, Jitter: 15 * ms},

@@ -58,7 +58,7 @@ func (w *world) play(step *Step) {
 }
 
 func TestTrafficIsValidInAnyOrderAndHasTheStatedMix(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	const steps = 600_000
 	w, random := newWorld(t, 20_000), rand.New(rand.NewPCG(1, 1))
 	ops, members, contested := map[entry.Op]float64{}, make([]int, 12), 0

@@ -71,7 +71,7 @@ func unmark(t *testing.T, dir string) {
 }
 
 func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	for _, c := range []struct {
 		part         string
 		ours, theirs int

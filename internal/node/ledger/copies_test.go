@@ -127,7 +127,7 @@ func TestAnOldCopyOfTheArchiveCostsNoLaterEntry(t *testing.T) {
 }
 
 func TestAWriteInTheMiddleOfACopyCostsNoEntry(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	for _, removed := range []bool{false, true} {
 		for _, more := range []uint64{8, 90} {
 			for cut := 0; cut < 1500; cut += 211 {

@@ -109,7 +109,7 @@ func powerLoss(t *testing.T, memory *vfs.MemFS, random *rand.Rand) vfs.FS {
 }
 
 func TestPowerMayFailAtEveryDiskOperation(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	t.Parallel()
 	h, memory, crashes := newStory(1), vfs.NewCrashableMem(), 0
 	losses := rand.New(rand.NewPCG(1, 2))

@@ -29,7 +29,7 @@ func TestAFlushInARushWaitsForMoreEntriesButNotForEver(t *testing.T) {
 
 // Large flushes meet tier 0 empty, with some runs, and in the middle of a merge.
 func TestRunsKeepTheirOrderWhenFlushesSkipATier(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	t.Parallel()
 	for _, byHand := range []bool{true, false} {
 		config := testConfig(vfs.NewMem())
