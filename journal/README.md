@@ -164,6 +164,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 |---|---|
 | [The gateway](decisions/gateway.md) | A gateway keeps no state, so every write must name its version or reference, and can be retried through any other. |
 | [Quick tests](decisions/quick-tests.md) | A plain `go test` leaves most tests on real nodes, and nine tenths of the seeds, to CI. |
+| [One meaning for each word, and smaller types](decisions/words-and-types.md) | The meaning that users see keeps a word. Jobs of `Client` and `Core` get types with narrow interfaces. |
 | [The other interfaces, timed](decisions/other-interfaces.md) | Every interface beside 0.3.0. The feed was the worst, and now reads ahead of its handler. |
 | [The feed's cursor](decisions/feed.md) | A cursor names its ledger, and moves only on evidence that the events were handled. |
 | [Locks and replacements](decisions/files-of-other-people.md) | One package locks and replaces the files of members and auditors, and works on shares that have no modes or cannot sync a folder. |
@@ -217,6 +218,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it holds |
 |---|---|
 | [Three regions on separate machines](measurements/regions-measured.md) | The setting of the runs between regions, and every run. |
+| [One link over strands](measurements/one-link-over-strands.md) | How long messages waited on a lossy link between two machines, with no UDP. |
 | [Twelve voters on one machine](measurements/twelve-on-one-machine.md) | The peak, the top rate, a lone write and a failed leader, beside 0.3.0. |
 | [Twelve voters on separate machines](measurements/twelve-machines.md) | The top rate and the wait between regions, beside 0.3.0. |
 | [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
