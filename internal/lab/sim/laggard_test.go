@@ -72,3 +72,16 @@ func TestOneReadIsNoLargerThanALaggardsWindow(t *testing.T) {
 		s.expect(bytes >= window && bytes < 3*window, "%d bytes left for a window of %d", bytes, window)
 	}, func(w *weather) { w.limits.WindowBytes = window })
 }
+
+// Heartbeats get lost on a full path, and a second copy of the entries would only fill it further.
+func TestALaggardThatAloneDoubtsItsLeaderDoesNotForage(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.block(sentBy(1), sentTo(3))
+		for range 100 {
+			s.offer(s.node(1), s.newRequest(10))
+			s.runFor(5 * ms)
+		}
+		s.expect(s.node(3).status.Size < 100, "n3 has fetched %d entries", s.node(3).status.Size)
+		s.recover()
+	}, func(w *weather) { w.limits.WindowBytes = 64 << 10 })
+}

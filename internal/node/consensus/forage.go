@@ -18,10 +18,11 @@ type forage struct {
 	bytes    int
 }
 
-// considerForaging is for a pong.
+// considerForaging is for a pong. Its sender must doubt the leader too. A node that doubts alone is most likely behind a full path,
+// and a second copy of the entries would only fill that further.
 func (c *Core) considerForaging(from string, pong *Message) {
 	roster, longLag := c.log.Roster(), c.limits.longLag()
-	if c.forage.supplier == "" && pong.Size > c.log.Size()+longLag && pong.Sound && c.leading == nil && c.doubts() &&
+	if c.forage.supplier == "" && pong.Size > c.log.Size()+longLag && pong.Sound && c.leading == nil && c.doubts() && pong.Traits.has(Doubts) &&
 		isVoter(roster, c.name) && !c.peers.link(from).lacksMarks() && !c.farBehind(c.log.Size(), pong.Size) {
 		c.forage = forage{asking: asking{supplier: from}, until: pong.Size - longLag, movingAt: c.clock.now}
 	}

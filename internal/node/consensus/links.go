@@ -109,10 +109,11 @@ func (c *Core) onPing(from string, m *Message) {
 	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
 		sentAt += c.clock.waited(m)
 	}
+	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts())
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
-		Traits: (Said | Proved).when(!c.peers.link(from).lacksMarks() && c.log.Roster().ProvesElections()), LogTime: c.log.Time(),
+		Traits: (Said | traits).when(traits != 0 && !c.peers.link(from).lacksMarks()), LogTime: c.log.Time(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.peers.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault

@@ -31,9 +31,12 @@ const (
 	Disputes Traits = Failed // it has long refused its leader's entries
 )
 
-// Proved is the one trait of a vote, a pre-vote, a request for one, or a pong, beside Said. The candidate's log needs an election
+// Proved is a trait of a vote, a pre-vote, a request for one, or a pong. The candidate's log needs an election
 // entry, or for a pong the sender's, and the message has further fields.
 const Proved Traits = Wider
+
+// Doubts is a trait of a pong. Its sender finds that an election may be near.
+const Doubts Traits = Idle
 
 // Foraged is the one trait of a request for entries that no leader has prompted, and of the appends that answer it, beside Said.
 const Foraged Traits = Fetching
