@@ -131,9 +131,11 @@ func (p *peers) presentTrip(l *link) time.Duration {
 
 func (p *peers) far(name string) bool { return p.link(name).roundTrip >= leastFarTrip }
 
+// muchNearer takes a node that has not been measured for a far one. So the first ping on a link already names the sender's
+// neighbours, and a leader with a backlog does not begin by sending each of them a copy.
 func (p *peers) muchNearer(name, than string) bool {
-	l := p.link(name)
-	return p.far(than) && p.hasAnswered(l) && l.roundTrip < p.link(than).roundTrip/nearFactor
+	l, trip := p.link(name), cmp.Or(p.link(than).roundTrip, nearFactor*leastFarTrip)
+	return trip >= leastFarTrip && p.hasAnswered(l) && l.roundTrip < trip/nearFactor
 }
 
 func (p *peers) heardClock(name string, m *Message) {
