@@ -21,9 +21,9 @@ const (
 	kindMoved // plus a lane, whose further frames come by the braid
 )
 
-// earlyBytes is what a long link's first connection may carry before its strands are up. It is slow to start,
-// and control frames would wait behind more for seconds. The rest waits for the strands.
-const earlyBytes = 64 << 10
+// earlyBytes is what a long link's first connection may carry before its braid is up. The rest waits for the braid.
+// TCP sends only about 14 KB in its first round trip, and a lane's later frames would wait for what is left, and so would control frames.
+const earlyBytes = 8 << 10
 
 // promptBytes is the most that a sender writes itself. A busy leader's appends are larger, and it has better things to do.
 const promptBytes = 1 << 10

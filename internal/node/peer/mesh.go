@@ -238,7 +238,6 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, diall
 	l.id, l.dialled = linkID(conn), dialled
 	if !votes(m.Register.Directory(), theirs.Report.Node) {
 		l.yield(true)
-		l.early = earlyBytes * 7 / 8 // the first connection knows no limit, so it gets little
 	}
 	if m.socket != nil && theirs.Datagrams {
 		l.openChannel(m.socket, conn)
