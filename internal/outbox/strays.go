@@ -28,7 +28,8 @@ func (s *strays) note(w *Write) {
 	s.until, s.byBody[hash] = max(s.until, w.until), max(s.byBody[hash], w.until)
 }
 
-// expiry returns that of a request of these writes, which is about the wanted one unless it must cover a later.
+// expiry returns that of a request of these writes, which is about the wanted one unless the request must be a fence.
+// A fence holds up every request that shares a write with it and expires no later, so it expires as early as it can.
 func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
 	plain := protocol.PlainExpiry(wanted)
 	if !mayLive(s.until, now) {
@@ -48,5 +49,5 @@ func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
 	if covered == 0 {
 		return plain
 	}
-	return protocol.FenceExpiry(max(plain, covered))
+	return protocol.FenceExpiry(max(covered, now.Add(protocol.RequestLifetime/3)))
 }
