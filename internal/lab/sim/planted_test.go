@@ -165,7 +165,7 @@ var plantedBugs = []plantedBug{
 	// The leader never goes around a relay.
 	{"relay-only", []edit{
 		inCore("relay.go", "relay == nil || r.clock.now < p.directUntil", "relay == nil"),
-		inCore("relay.go", "relay := r.pickRelay(party)", "var relay *progress\nif group := party[0].region; len(group) > 1 {\nrelay = group[0]\n}"),
+		inCore("relay.go", "relay := r.pickRelay(carriersFor(party, m))", "var relay *progress\nif group := party[0].region; len(group) > 1 {\nrelay = group[0]\n}"),
 	}},
 	// A verdict names the last root entry, not the next.
 	{"verdict-last-root", []edit{

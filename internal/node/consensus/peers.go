@@ -134,7 +134,7 @@ func (p *peers) far(name string) bool { return p.link(name).roundTrip >= leastFa
 // muchNearer takes a node that has not been measured for a far one. So the first ping on a link already names the sender's
 // neighbours, and a leader with a backlog does not begin by sending each of them a copy.
 func (p *peers) muchNearer(name, than string) bool {
-	l, trip := p.link(name), cmp.Or(p.link(than).roundTrip, nearFactor*leastFarTrip)
+	l, trip := p.link(name), p.likelyTrip(than)
 	return trip >= leastFarTrip && p.hasAnswered(l) && l.roundTrip < trip/nearFactor
 }
 

@@ -32,7 +32,7 @@ func (m *Message) PassOn(from string) []Envelope {
 
 // sendTogether sends one message to some followers of a region. It tells sent of each, and of its relay if it has one.
 func (r *replicator) sendTogether(party []*progress, m *Message, sent func(p, via *progress)) {
-	relay := r.pickRelay(party)
+	relay := r.pickRelay(carriersFor(party, m))
 	var onward []string
 	for _, p := range party {
 		switch {
@@ -45,12 +45,23 @@ func (r *replicator) sendTogether(party []*progress, m *Message, sent func(p, vi
 			sent(p, relay)
 		}
 	}
-	if relay != nil {
+	if len(onward) > 0 || slices.Contains(party, relay) {
 		first := *m
 		first.Onward = onward
-		r.host.send(relay.name, &first)
-		sent(relay, nil)
+		if r.host.send(relay.name, &first); slices.Contains(party, relay) {
+			sent(relay, nil)
+		}
 	}
+}
+
+// carriersFor returns who could relay a message. For a far party that includes the neighbours that have had these entries, so that
+// one link carries all of a region's. A second link would not know how full the path is, and both would be cut for the overflow.
+func carriersFor(party []*progress, m *Message) []*progress {
+	p := party[0]
+	if len(party) >= len(p.region) || len(m.Entries) == 0 || p.link.roundTrip < leastFarTrip {
+		return party
+	}
+	return partyOf(p, func(q *progress) bool { return q.next >= m.end() })
 }
 
 // pickRelay returns the first of those that failed longest ago, or never. So the choice stands until the relay fails.
