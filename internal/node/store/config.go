@@ -79,7 +79,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
-	flushGap: 750 * time.Millisecond, mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
+	flushGap: time.Second, mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
 }
 
 func (c Config) withDefaults() Config {

@@ -37,7 +37,7 @@ func (s *Store) Write(b *Batch, at Progress) error {
 	}
 	m.changes, m.at, s.dirty = added, at, true
 	m.index()
-	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && time.Since(s.rotated) >= s.tuning.flushGap && s.hasRoom()
+	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && time.Since(s.rotated) >= s.flushGap() && s.hasRoom()
 	s.mutex.Unlock()
 
 	if !due && at.Size < s.stallAt && len(m.log) < stallFactor*s.tuning.flushBytes {
@@ -66,6 +66,12 @@ func (t *tuning) drawFlushInterval() uint64 {
 		return t.flushEntries
 	}
 	return t.flushEntries + rand.Uint64N(t.flushEntries/2+1) - t.flushEntries/4
+}
+
+// flushGap is as far from the usual gap as this start's number of entries is from the usual number. With one gap for all,
+// the nodes would be in step again in a rush. See journal/decisions/in-step-and-in-order.md.
+func (s *Store) flushGap() time.Duration {
+	return s.tuning.flushGap / time.Duration(s.tuning.flushEntries) * time.Duration(s.flushEvery)
 }
 
 func (s *Store) scheduleFlush() {
@@ -116,7 +122,7 @@ func (s *Store) flush(m *memtable) error {
 	e := edit{flushed: m}
 	if len(tables) > 0 {
 		e.added = []*run{{tables: tables}}
-		if m.at.Size >= older.at.Size+rushFactor*s.tuning.flushEntries/2 && s.merging[0].TryLock() {
+		if m.at.Size >= older.at.Size+rushFactor*s.flushEvery/2 && s.merging[0].TryLock() {
 			defer s.merging[0].Unlock()
 			s.mutex.RLock()
 			e.skipFirstTier(s.current.settled(0))
