@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -16,13 +17,30 @@ import (
 type carry struct {
 	latest, before settledBy     // under the last two leaders that have judged its batches
 	beforeUntil    time.Duration // by then the clients have had all results of the earlier one
-	request        entry.Request // room for parsing
 }
 
 // settledBy is the requests that one leader has settled in the log up to a root entry.
 type settledBy struct {
 	settled
 	at Point
+}
+
+// summary is all that a Desk needs of a request.
+type summary struct {
+	id     protocol.RequestID
+	writes int
+}
+
+// summarize reads a batch's requests as they arrive. By the time of the verdict their bytes have left the processor's
+// cache, and at the leader it would be the ordered goroutine that waited for them.
+func (b *Batch) summarize(scratch *entry.Request) {
+	b.summaries = slices.Grow(b.oneSummary[:0], len(b.Requests))
+	for i, encoded := range b.Requests {
+		if scratch.Parse(encoded) != nil {
+			return
+		}
+		b.summaries = append(b.summaries, summary{protocol.IDOf(&scratch.Signature, b.follows(i)), len(scratch.Bodies)})
+	}
 }
 
 // note takes a batch that has just been judged.
@@ -35,16 +53,13 @@ func (c *carry) note(now time.Duration, b *Batch) {
 	}
 	c.latest.at = b.at
 	end, exceptions := 0, b.Verdict.Exceptions
-	for i, encoded := range b.Requests {
-		if c.request.Parse(encoded) != nil {
-			return
-		}
+	for _, s := range b.summaries {
 		own := 0
-		for end += len(c.request.Bodies); own < len(exceptions) && exceptions[own].Write < end; {
+		for end += s.writes; own < len(exceptions) && exceptions[own].Write < end; {
 			own++
 		}
-		if !leavesOpen(len(c.request.Bodies), exceptions[:own]) {
-			c.latest.add(b.at.Term, protocol.IDOf(&c.request.Signature, b.follows(i)))
+		if !leavesOpen(s.writes, exceptions[:own]) {
+			c.latest.add(b.at.Term, s.id)
 		}
 		exceptions = exceptions[own:]
 	}

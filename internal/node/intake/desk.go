@@ -39,16 +39,17 @@ type Batch struct {
 	// Excerpt, if not nil, shows that the verdict holds, though this node has yet to commit that far.
 	Excerpt *Excerpt
 
-	line    *line
-	ids     protocol.RequestIDs // under which its line has indexed it
-	number  uint64              // rises with each that is accepted
-	weight  int
-	ahead   int // the weight that waited in its line when it was accepted
-	offered time.Duration
-	since   time.Duration // when it began to wait or to fly
-	flying  bool
-	crowded bool  // the leader has had no room for its last copy
-	at      Point // the root entry that its verdict names
+	line       *line
+	summaries  []summary  // of its requests
+	oneSummary [1]summary // room for the usual case
+	number     uint64     // rises with each that is accepted
+	weight     int
+	ahead      int // the weight that waited in its line when it was accepted
+	offered    time.Duration
+	since      time.Duration // when it began to wait or to fly
+	flying     bool
+	crowded    bool  // the leader has had no room for its last copy
+	at         Point // the root entry that its verdict names
 }
 
 // Owner is a batch's client.
@@ -59,6 +60,8 @@ type Owner interface {
 
 // Desk holds an entry node's batches until it can tell what became of them. It is not safe for concurrent use.
 type Desk struct {
+	parsed entry.Request // scratch
+
 	rootAt   func(size uint64) (merkle.Hash, error)
 	lastID   uint64
 	accepted uint64
@@ -126,7 +129,7 @@ func (d *Desk) Accept(now time.Duration, b *Batch) bool {
 	b.number, d.accepted = d.accepted, d.accepted+1
 	l.waiting.push(b)
 	d.waiting++
-	if b.Old {
+	if b.summarize(&d.parsed); b.Old {
 		l.index(b)
 	} else if b.After != nil {
 		if old := d.byName[lineName{b.Line, true}]; old != nil && old.held > 0 {

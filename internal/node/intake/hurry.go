@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/protocol"
 )
 
 // A new write may follow an old write on the same document or record, and would then wait behind the whole
@@ -14,22 +11,17 @@ import (
 
 // index lets later batches find an old one by its requests.
 func (l *line) index(b *Batch) {
-	var request entry.Request
-	for i, encoded := range b.Requests {
-		if request.Parse(encoded) == nil {
-			id := protocol.IDOf(&request.Signature, b.follows(i))
-			b.ids, l.byRequest[id] = append(b.ids, id), b
-		}
+	for _, s := range b.summaries {
+		l.byRequest[s.id] = b
 	}
 }
 
 func (l *line) unindex(b *Batch) {
-	for _, id := range b.ids {
-		if l.byRequest[id] == b {
-			delete(l.byRequest, id)
+	for _, s := range b.summaries {
+		if l.byRequest[s.id] == b {
+			delete(l.byRequest, s.id)
 		}
 	}
-	b.ids = nil
 }
 
 // hurry makes the batches of an old line new that b follows. The leader hears from next which of those it has already.

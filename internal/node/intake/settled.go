@@ -24,7 +24,9 @@ type settled struct {
 	// Requests are numbered from 1. Those of the term come after before, up to last.
 	before, last uint64
 	ring         []settledRequest // by number
-	newest       []uint64         // in each bucket
+	// The buckets have the requests up to indexed. Most are never asked for, so only a search brings them up to date.
+	indexed uint64
+	newest  []uint64 // in each bucket
 }
 
 type settledRequest struct {
@@ -46,13 +48,20 @@ func (s *settled) add(term uint64, id protocol.RequestID) {
 	if len(s.ring) < settledRing {
 		s.ring = append(s.ring, settledRequest{})
 	}
-	bucket := s.bucket(id)
-	s.ring[s.last%settledRing] = settledRequest{id, *bucket}
+	s.ring[s.last%settledRing].id = id
 	s.last++
-	*bucket = s.last
+}
+
+func (s *settled) index() {
+	for s.indexed = max(s.indexed, s.last-uint64(len(s.ring))); s.indexed < s.last; s.indexed++ {
+		request := &s.ring[s.indexed%settledRing]
+		bucket := s.bucket(request.id)
+		request.next, *bucket = *bucket, s.indexed+1
+	}
 }
 
 func (s *settled) has(id protocol.RequestID) bool {
+	s.index()
 	number := *s.bucket(id)
 	for steps := 0; steps < longestSearch && number > s.before && s.last-number < settledRing; steps++ {
 		request := &s.ring[(number-1)%settledRing]
