@@ -44,6 +44,7 @@ type Core struct {
 	committedRoster *governance.Roster
 	tail            tail
 	tallying        tallying
+	awaiting        awaiting
 	near            map[string][]string // by far voter, those that it last said were near it
 
 	election  electing

@@ -66,6 +66,9 @@ func (c *Core) becomeLeader(proof *entry.Election) {
 	c.appendRoot(proof) // adopts the unsigned tail
 }
 
+// Leads tells whether this node is the leader.
+func (c *Core) Leads() bool { return c.leading != nil }
+
 // established tells whether the leader has a certificate of its own term.
 func (c *Core) established() bool { return c.commit > c.leading.began }
 

@@ -152,6 +152,7 @@ type Message struct {
 	units       []Unit
 	malformed   error              // of the entry after units
 	certifiedBy *governance.Roster // whose sets the certificate has been checked against
+	signs       *awaited           // the checkpoint for which the last of Signatures has been found to hold
 }
 
 // InStream tells whether a message must keep its place among the entries. All others are small, and may overtake those.

@@ -92,5 +92,8 @@ func (c *Core) appendRoot(proof *entry.Election) {
 	l.sealed, l.sealedAt, l.sealedBytes = c.log.Size(), c.clock.now, c.tail.appended
 	l.rootAsked, l.requests = false, 0
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
+	if p := c.tail.at(l.sealed); p != nil {
+		c.awaiting.add(p, c.commit)
+	}
 	c.disk.dirty = true
 }

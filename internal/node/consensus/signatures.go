@@ -25,13 +25,13 @@ type tallying struct {
 	earlyTerm uint64
 }
 
-// takeSignature takes one that was made in the present term.
-func (c *Core) takeSignature(size uint64, signer entry.Signer) {
+// takeSignature takes one that was made in the present term. signs is what it is known to hold for, or nil.
+func (c *Core) takeSignature(size uint64, signer entry.Signer, signs *awaited) {
 	if size <= c.commit {
 		return
 	}
 	if p := c.tail.at(size); p != nil && p.root.Term == c.term {
-		c.addToTally(p, tallied{Signer: signer})
+		c.addToTally(p, tallied{Signer: signer, checked: signs.is(p)})
 		return
 	}
 	t := &c.tallying
@@ -56,8 +56,12 @@ func (c *Core) takeEarly(p *checkpoint) {
 }
 
 func (c *Core) onSignatures(m *Message) {
-	for _, s := range m.Signatures {
-		c.takeSignature(s.Size, s.Signer)
+	for i, s := range m.Signatures {
+		var signs *awaited
+		if i == len(m.Signatures)-1 {
+			signs = m.signs
+		}
+		c.takeSignature(s.Size, s.Signer, signs)
 	}
 }
 

@@ -37,6 +37,15 @@ type log struct {
 	// The Merkle root at the tip is wanted twice for each root entry: by the core and by apply.
 	tree     merkle.Hash
 	treeSize uint64
+
+	recent recent
+}
+
+// recent is the last answer of Recent that reached its end. A leader asks for the same entries for most of its followers.
+type recent struct {
+	from, committed uint64
+	entries         [][]byte
+	bytes           int
 }
 
 // unit is the core's consensus.Unit.
@@ -92,6 +101,9 @@ func startsUnit(l *ledger.Ledger, position uint64) bool {
 }
 
 func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
+	if r := &l.recent; from < end && from == r.from && end == from+uint64(len(r.entries)) && r.bytes <= maxBytes && r.committed == l.ledger.Committed() {
+		return r.entries, true
+	}
 	committed := max(from, min(end, l.ledger.Committed())) - from
 	if committed > manyEntries {
 		return nil, false
@@ -99,6 +111,12 @@ func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
 	entries, ok := l.ledger.Recent(from, end, maxBytes)
 	if ledger.Weight(entries[:min(len(entries), int(committed))]...) > manyEntries {
 		return nil, false
+	}
+	if entries = slices.Clip(entries); ok && end == from+uint64(len(entries)) {
+		l.recent = recent{from: from, committed: l.ledger.Committed(), entries: entries}
+		for _, e := range entries {
+			l.recent.bytes += len(e)
+		}
 	}
 	return entries, ok
 }
@@ -144,7 +162,7 @@ func (l *log) AppendOwn(entries ...[]byte) (consensus.Unit, error) {
 func (l *log) Truncate(size uint64) {
 	l.state.Rollback(size)
 	l.ledger.Truncate(size)
-	l.treeSize = 0
+	l.treeSize, l.recent = 0, recent{}
 }
 
 func (l *log) Commit(certificate *entry.Certificate) {

@@ -119,7 +119,10 @@ func Decode(b []byte) (*Message, error) { return consensus.Decode(b) }
 
 // Prepare parses a received message's entries, checks their signatures and its certificate, and
 // prefetches their rows. Any goroutine may call it, to take that work off Step.
-func (r *Replica) Prepare(m *Message) { m.Prepare(r.id, r.log, r.committed.Load()) }
+func (r *Replica) Prepare(m *Message) {
+	m.Prepare(r.id, r.log, r.committed.Load())
+	r.CheckSignatures(m)
+}
 
 // Step takes a message from an authenticated peer.
 func (r *Replica) Step(now Now, from string, m *Message) {
@@ -154,8 +157,10 @@ func (r *Replica) Synced(now Now, sequence uint64) {
 // Ready runs the timers, and returns the work that is due. Call it after every burst of inputs, and
 // at Effects.Wake.
 func (r *Replica) Ready(now Now) Effects {
-	r.log.ledger.Hash()
 	effects := Effects{Effects: r.Core.Ready(now)}
+	if !r.Leads() { // A leader's tree trails until a root is needed, so that other cores hash most of it.
+		r.log.ledger.Hash()
+	}
 	effects.Sync, r.log.cut = r.log.cut, nil
 	if effects.Committed {
 		r.committed.Store(r.Status().Commit)
