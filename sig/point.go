@@ -57,13 +57,16 @@ func (p *point) encoding() [32]byte {
 }
 
 // addend is a point in the form that is cheapest to add: (y + x)/2, (y − x)/2 and −dxy.
-type addend struct{ plus, minus, dxy fp.Elt }
+type addend struct {
+	sums [2]fp.Elt
+	dxy  fp.Elt
+}
 
 // set converts a normalized point.
 func (a *addend) set(p *point) {
-	fp.Mul(&a.plus, &p.y, &half)
-	fp.Mul(&a.minus, &p.x, &half)
-	fp.AddSub(&a.plus, &a.minus)
+	fp.Mul(&a.sums[0], &p.y, &half)
+	fp.Mul(&a.sums[1], &p.x, &half)
+	fp.AddSub(&a.sums[0], &a.sums[1])
 	fp.Mul(&a.dxy, &p.x, &p.y)
 	fp.Mul(&a.dxy, &a.dxy, &minusD)
 }
@@ -71,18 +74,21 @@ func (a *addend) set(p *point) {
 // term is an addend with a sign.
 type term struct {
 	*addend
-	negative bool
+	negative int // 0 or 1
+}
+
+// signedSums returns those of the term. Negating a point negates x, which swaps them.
+func (q term) signedSums() (plus, minus *fp.Elt) {
+	return &q.sums[q.negative&1], &q.sums[^q.negative&1]
 }
 
 // add adds a term to p, by the mixed addition of Hisil, Wong, Carter and Dawson (2008, §3.1), with every
 // value halved. That is complete on this curve: it holds for equal points and for points of small order too.
 func (p *point) add(q term) {
 	var c fp.Elt
-	// Negating a point negates x, which swaps the sums and negates c.
-	plus, minus, e, f, g, h := &q.plus, &q.minus, &p.x, &p.z, &c, &p.y
-	if q.negative {
-		plus, minus, f, g = minus, plus, g, f
-	}
+	plus, minus := q.signedSums()
+	withC := [2]*fp.Elt{&p.z, &c} // A negative term negates c, which swaps these two.
+	e, f, g, h := &p.x, withC[q.negative&1], withC[^q.negative&1], &p.y
 	fp.AddSub(h, e)
 	fp.Mul(&c, &p.t, &q.dxy)
 	fp.Mul(e, e, minus)
@@ -101,10 +107,8 @@ func (p *point) setSum(terms []term) {
 		return
 	}
 	prefetch(terms)
-	p.y, p.x = terms[0].plus, terms[0].minus
-	if terms[0].negative {
-		p.y, p.x = p.x, p.y
-	}
+	plus, minus := terms[0].signedSums()
+	p.y, p.x = *plus, *minus
 	fp.AddSub(&p.y, &p.x)
 	fp.Mul(&p.t, &p.x, &p.y)
 	for _, q := range terms[1:] {
@@ -118,7 +122,7 @@ func (p *point) setSum(terms []term) {
 //go:noinline
 func prefetch(terms []term) (sum byte) {
 	for i := range terms {
-		sum += terms[i].plus[0] + terms[i].dxy[fp.Size-1]
+		sum += terms[i].sums[0][0] + terms[i].dxy[fp.Size-1]
 	}
 	return sum
 }

@@ -175,7 +175,7 @@ func TestTablesMultiply(t *testing.T) {
 	for _, table := range []*table{narrow.base(), wide.base(), newTable(edwards25519.NewGeneratorPoint(), narrow.keyWidth)} {
 		for _, s := range scalars {
 			sum := []point{identity}
-			sum[0].setSum(table.gather(make([]term, 0, maxTerms), s))
+			sum[0].setSum(table.gather(make([]term, 0, maxTerms), s.Bytes()))
 			normalize(sum)
 			if sum[0].encoding() != [32]byte(new(edwards25519.Point).ScalarBaseMult(s).Bytes()) {
 				t.Fatalf("width %d, scalar %x", table.width, s.Bytes())

@@ -73,23 +73,23 @@ func fill(row []addend, unit point) point {
 	return sum
 }
 
-// gather appends the terms whose sum is the table's point times s.
-func (t *table) gather(terms []term, s *edwards25519.Scalar) []term {
+// gather appends the terms whose sum is the table's point times a scalar, given in its canonical encoding.
+// It takes no branch on a digit's sign, which the processor would guess wrongly half of the time.
+func (t *table) gather(terms []term, scalar []byte) []term {
 	var bytes [36]byte
-	copy(bytes[:], s.Bytes())
-	columns, carry := 1<<(t.width-1), 0
-	for bit, row := 0, 0; bit <= t.top; bit, row = bit+t.width, row+columns {
-		digit := int(binary.LittleEndian.Uint32(bytes[bit/8:]) >> (bit % 8))
-		if bit == t.top {
-			digit += carry
-		} else {
-			digit = digit&(2*columns-1) + carry
-			carry = (digit + columns - 1) >> t.width
-			digit -= carry << t.width
+	copy(bytes[:], scalar)
+	from := func(bit uint) int { return int(binary.LittleEndian.Uint32(bytes[bit/8%32:]) >> (bit % 8)) }
+	width, top, row := uint(t.width)%32, uint(t.top), t.multiples
+	columns, carry := 1<<width/2, 0
+	for bit := uint(0); bit < top; bit, row = bit+width, row[columns:] {
+		digit := from(bit)&(2*columns-1) + carry
+		carry = (digit + columns - 1) >> width
+		if digit -= carry << width; digit != 0 { // It is negative just if it carries.
+			terms = append(terms, term{&row[digit*(1-2*carry)-1], carry})
 		}
-		if digit != 0 {
-			terms = append(terms, term{&t.multiples[row+max(digit, -digit)-1], digit < 0})
-		}
+	}
+	if digit := from(top) + carry; digit != 0 {
+		terms = append(terms, term{addend: &row[digit-1]})
 	}
 	return terms
 }

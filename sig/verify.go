@@ -77,7 +77,7 @@ func (c *cache) sum(p *point, check *Check) bool {
 
 	if key := c.lookup(check.Key); key != nil {
 		var terms [maxTerms]term
-		p.setSum(key.gather(key.base.gather(terms[:0], &s), &k))
+		p.setSum(key.gather(key.base.gather(terms[:0], check.Signature[32:]), k.Bytes()))
 		if key.grade == narrow && hash[0] == 0 && key.samples.Add(1)%(usesToWiden/256) == 0 && c.wideAllowed.Load() {
 			c.widen(check.Key)
 		}
