@@ -83,6 +83,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The state digest](decisions/state-digest.md) | The digest of all rows is LtHash16 at its published size, with each row's hash expanded by AES. From version 4 of `apply` it holds only older rows. |
 | [The cost of a row](decisions/cost-of-a-row.md) | The rules note a write's members for the feeds, cached rows change in place, and young runs are cheaper to write. A row costs half as much. |
 | [The budget of a write](decisions/budget-of-a-write.md) | What a write costs each node, part by part. Index rows are made at the flush, and the hashes are made several at a time. |
+| [Stores in step, and work in order](decisions/in-step-and-in-order.md) | At the top rate all stores merged at once. What the leader still does in order, and how that is measured as CPU time. |
 | [Background work and the slowest writes](decisions/background-and-the-tail.md) | Merges and the removal of files are about an eighth of the p99. Nodes now merge out of step, and remove files slowly. |
 | [A cheaper digest](decisions/a-cheaper-digest.md) | Version 4 adds up 1,024 bytes of BLAKE3 for each row. It stays exact at every root entry, and the switch hashes no row again. |
 | [The overlay](decisions/state-overlay.md) | Writes are applied in memory, ahead of the store, with a chain of changes for each row. The batch path **replaced** those chains. |
