@@ -240,6 +240,7 @@ func TestEveryOrderOfProposals(t *testing.T) {
 }
 
 func TestEveryOrderOfProposalsAcrossARiseOfVersion(t *testing.T) {
+	effort.Medium(t)
 	c := governancetest.NewWith(1, 4, 4, released)
 	old, next := []string{governancetest.Code}, []governance.Code{{Version: "new", Apply: governance.MaxApplyVersion}}
 	t.Run("releases", func(t *testing.T) {

@@ -27,7 +27,7 @@ The meaning that users see keeps the word. Where users see none, the glossary's 
 
 `trade.Mark`, `Document.Doubt`, the JSON field `doubt` and the suffix `.draft` stay, since programs or disks hold them. So do `lane`, `line`, `link`, `frame`, `base`, `record`, `party` and `token`, whose second meanings the glossary lists.
 
-Two new names were first wrong. `extent` already meant a run of blocks in the log, which is now `blockRun`. `young` for a pack that is being written already meant a recent run of the store.
+One new name made a new clash: `extent` already meant a run of blocks in the log, which is now `blockRun`.
 
 ## Types
 

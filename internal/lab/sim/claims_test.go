@@ -178,6 +178,7 @@ func TestALeaderCannotCutAUnitInTwo(t *testing.T) {
 // It wins none of the terms that it claims, and keeps the others from electing anyone. It may also keep n2, whose clock is
 // a second off, from speaking against the date.
 func TestALiarsFalseDateIsNotTakenForAnInheritedOne(t *testing.T) {
+	effort.Medium(t)
 	for name, test := range map[string]struct {
 		voters int
 		skew   time.Duration

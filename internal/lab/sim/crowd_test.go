@@ -60,6 +60,7 @@ func TestLeaderKeepsTheQueueInItsLinksShort(t *testing.T) {
 
 // Its clients would otherwise cross the path that keeps it behind.
 func TestNodeThatTrailsBehindACrowdedPathAnswersItsClients(t *testing.T) {
+	effort.Medium(t)
 	t.Run("the link has just grown long", func(t *testing.T) { trailBehindACrowdedPath(t, 3*time.Second) })
 	t.Run("it is known to be long", func(t *testing.T) { trailBehindACrowdedPath(t, 11*time.Second) })
 }

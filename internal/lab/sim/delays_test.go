@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // Leaders and voters whose links suddenly turn slow.
@@ -21,6 +23,7 @@ func (s *stage) delay(a, b set, extra time.Duration) {
 
 // Its neighbours have no ack under way, so their next comes after twice the delay.
 func TestLeaderBehindSuddenlySlowLinksIsReplacedInTime(t *testing.T) {
+	effort.Medium(t)
 	for _, extra := range []time.Duration{340 * ms, 400 * ms, 440 * ms, 480 * ms} {
 		t.Run(extra.String(), func(t *testing.T) {
 			story(t, 7, func(s *stage) {

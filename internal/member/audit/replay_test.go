@@ -71,6 +71,7 @@ var tamperings = map[string]func(entries [][]byte, at int) [][]byte{
 }
 
 func TestAuditNamesThePositionOfTampering(t *testing.T) {
+	effort.Medium(t)
 	l := found().grow("A", 280).replace("n4").grow("A", 600)
 	positions := []int{0, 1, 255, 256, int(l.links[0].Position), 598}
 	for position := range 599 {

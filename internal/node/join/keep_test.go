@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -20,6 +21,7 @@ import (
 )
 
 func TestBadHistoryIsRejectedAndAnotherSourceFinishes(t *testing.T) {
+	effort.Medium(t)
 	source, snapshot := newSource(t, 1)
 	for name, spoil := range map[string]func(history){
 		"a changed entry": func(h history) { h.stretch.Entries[2] = []byte("x") },

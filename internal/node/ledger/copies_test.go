@@ -150,6 +150,7 @@ func TestAWriteInTheMiddleOfACopyCostsNoEntry(t *testing.T) {
 }
 
 func TestPacksThatArePutBackCostNoLaterEntry(t *testing.T) {
+	effort.Medium(t)
 	for _, size := range []uint64{0, 58, 150} { // no new entry, some in the same segment, and some in later ones
 		for _, filled := range []bool{false, true} {
 			for _, running := range []bool{false, true} {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/platform"
 )
@@ -33,6 +34,7 @@ func eachFile(t *testing.T, pattern string, harm func(path string) error) {
 }
 
 func TestAReplacedLogOrBaseIsPutBack(t *testing.T) {
+	effort.Medium(t)
 	for _, stranger := range []string{"", "something else"} {
 		for _, pattern := range []string{"*.log", "*.base", "[0-9].*"} {
 			for _, writes := range []bool{false, true} {

@@ -195,6 +195,7 @@ func TestALongLinkLosesNothingAsItsStrandsComeStallAndDie(t *testing.T) {
 }
 
 func TestASlowHandlerHoldsUpOnlyItsOwnLaneOfALongLink(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	p := newFarPair(t)
 	eventually(t, "a braid", p.braided)

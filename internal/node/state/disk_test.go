@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // fill commits some random requests, and returns the size.
@@ -161,6 +162,7 @@ func TestReadErrorIsNoMissingRow(t *testing.T) {
 }
 
 func TestFailedWriteStopsTheMachine(t *testing.T) {
+	effort.Medium(t)
 	for _, file := range []string{".table", "manifest", "pin-"} {
 		t.Run(file, func(t *testing.T) {
 			t.Parallel()

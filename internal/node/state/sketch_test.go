@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -114,6 +115,7 @@ func (c *chain) unsketched(request *entry.Request) *Request {
 // TestSketchesGiveTheResultOfOneGoroutine lets sketches wait through other writes, repeats, votes, expiries, rollbacks and
 // the store's progress, under each version of apply.
 func TestSketchesGiveTheResultOfOneGoroutine(t *testing.T) {
+	effort.Medium(t)
 	forSeeds(t, func(t *testing.T, random *rand.Rand) {
 		for _, version := range []int{0, 2, 3, governance.MaxApplyVersion} {
 			people := func() *governancetest.Consortium {

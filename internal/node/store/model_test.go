@@ -288,6 +288,7 @@ func TestAStoreAgreesWithAMap(t *testing.T) {
 }
 
 func TestAStoreOnARealDiskAgreesWithAMap(t *testing.T) {
+	effort.Medium(t)
 	for name, cachedBytes := range map[string]uint64{"through the page cache": 1 << 30, "past it": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
