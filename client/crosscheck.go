@@ -203,7 +203,7 @@ func (x *crossCheck[T]) explain(err error) error {
 	words := slices.Concat(x.words, x.earlier)
 	var e *Error
 	switch {
-	case !ok || cause.Result == Refused || cause.Rule == RuleClosed || len(words) == 0:
+	case !ok || cause.Result == Refused || cause.Rule == RuleClosed || errors.Is(err, context.Canceled) || len(words) == 0:
 		return err
 	case x.dispute != nil:
 		e = errorf(NotNow, RuleUnconfirmed, "no two members' nodes have given the same answer: %v", x.dispute)

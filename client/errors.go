@@ -161,12 +161,15 @@ func savedButUnread(ctx context.Context, saved *Saved, part string, cause error)
 	return unsure
 }
 
-// gaveUp is the error of a call that ran out of time, given the last thing that held it up.
+// gaveUp is the error of a call that ran out of time, given the last thing that held it up. A call that was cancelled
+// may have waited for no time at all, so its reason blames no node.
 func gaveUp(ctx context.Context, last *Error) *Error {
 	e := errorf(NotNow, last.Rule, "gave up waiting: %s", last.Reason)
 	e.Node, e.detail = last.Node, last.detail
 	if e.ended = ctx.Err(); e.ended == nil {
 		e.ended = context.DeadlineExceeded
+	} else if errors.Is(e.ended, context.Canceled) {
+		e.Reason = fmt.Sprintf("stopped before it had finished: %v", context.Cause(ctx))
 	}
 	return e
 }

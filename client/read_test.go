@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,4 +131,22 @@ func TestReceiptMustBeForThePositionAsked(t *testing.T) {
 			wantError(t, err, client.NotNow, client.RuleBadAnswer, false)
 		}
 	})
+}
+
+func TestACancelledReadBlamesNoNode(t *testing.T) {
+	for _, trusted := range [][]string{{"n1", "n2", "n3"}, nil} {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakes(t)
+			f.member, f.trusted = "insurer1", trusted
+			f.onCall = func(call *fakeCall) bool {
+				return call.Kind == protocol.KindGet && (trusted != nil || call.node != "n1")
+			}
+			ctx, cancel := context.WithCancelCause(t.Context())
+			time.AfterFunc(100*time.Millisecond, func() { cancel(errors.New("a signal came")) })
+			_, err := f.open("", client.Options{}).Get(ctx, client.Read{}, []byte("key"))
+			if !errors.Is(err, context.Canceled) || err.Error() != "not now: stopped before it had finished: a signal came" {
+				t.Errorf("trusting %v: %v", trusted, err)
+			}
+		})
+	}
 }
