@@ -2,6 +2,7 @@ package client
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -27,3 +28,8 @@ func (c *Client) PresentTime() entry.Time { return c.network.presentTime(0) }
 
 // TakeUp is what the client does with a recovery order that it finds in its profile.
 func (c *Client) TakeUp(trust *receipt.Trust) { c.takeUp(trust) }
+
+// OpenProposal returns an open proposal of an action, under a roster.
+func OpenProposal(action governance.Action, roster *governance.Roster) *Proposal {
+	return explainProposal(&governance.Proposal{Motion: governance.Motion{Action: action}, State: governance.Open}, roster)
+}

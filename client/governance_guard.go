@@ -30,7 +30,12 @@ func (c *Client) guard(ctx context.Context, p *Proposal) (Progress, error) {
 	if !p.guarded() {
 		return Progress{}, nil
 	}
-	status, err := c.status(ctx, true)
+	// Any node may hold the only copy of some history. Otherwise one that nobody hears is awaited only if its answer could decide.
+	patient := p.limitsNodes() || len(p.Action.Lost) > 0
+	status, err := c.status(ctx, patient)
+	if err == nil && !patient && p.newSetNeeds(status, func(n NodeStatus) bool { return n.Unheard || p.shutsOut(n) }) {
+		status, err = c.status(ctx, true)
+	}
 	if err != nil {
 		return Progress{}, err
 	}
@@ -129,13 +134,19 @@ func (p *Proposal) judgeMajorities(risks *Progress, status *Status) {
 		risks.object(RuleWouldHalt, "it would stop the leader, %s, whose release cannot run version %d of apply; upgrade that node first", leader.Name, p.after.ApplyVersion)
 	}
 	// A leader waits for a new set's nodes that are down. But one of an earlier release may take one that has just been shut out for sound.
-	set := p.after.Target
-	if set == nil || p.Action.Nodes.IsZero() {
-		return
-	}
-	if shut := slices.DeleteFunc(governance.Names(*set), func(name string) bool { return !p.shutsOut(nodes[name]) }); len(shut) > governance.Survives(*set) {
+	if p.newSetNeeds(status, p.shutsOut) {
 		risks.object(RuleWouldHalt, "it would stop the ledger, as the new set has no majority without its nodes that are shut out; move those first")
 	}
+}
+
+// newSetNeeds tells whether the proposal moves to a set that has no majority without some nodes.
+func (p *Proposal) newSetNeeds(status *Status, picked func(NodeStatus) bool) bool {
+	if p.after == nil || p.after.Target == nil || p.Action.Nodes.IsZero() {
+		return false
+	}
+	set := *p.after.Target
+	some := slices.DeleteFunc(slices.Clone(status.Nodes), func(n NodeStatus) bool { return !set.Has(n.Name) || !picked(n) })
+	return len(some) > governance.Survives(set)
 }
 
 func (p *Proposal) judgeHistory(risks *Progress, status *Status) {

@@ -8,7 +8,9 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestStatusEndsWhileANodeKeepsMoving(t *testing.T) {
@@ -38,4 +40,34 @@ func TestStatusEndsWhileANodeKeepsMoving(t *testing.T) {
 			t.Errorf("after %v the leader is %q", time.Since(began), status.Leader)
 		}
 	})
+}
+
+func TestTheGuardAwaitsASilentNodeOnlyIfItsAnswerCouldDecide(t *testing.T) {
+	retire := func(names ...string) governance.Action {
+		return governance.Action{Nodes: governance.NodeChange{Retire: names}}
+	}
+	for name, test := range map[string]struct {
+		action  governance.Action
+		awaited bool
+	}{
+		"the new set can do without them": {retire("n5"), false},
+		"the new set needs them":          {retire("n3"), true},
+		"they may hold what is given up":  {governance.Action{Lost: []governance.Span{{First: 1, End: 2}}}, true},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakesOf(t, 5)
+			f.paused["n4"], f.paused["n5"] = true, true
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindStatus {
+					call.reply(protocol.JSON(protocol.Status{Code: governancetest.Code, Platform: f.Platform.Public(), Supports: governance.MaxApplyVersion}))
+				}
+				return call.Kind == protocol.KindStatus
+			}
+			began := time.Now()
+			must(f.open("", client.Options{}).Progress(t.Context(), client.OpenProposal(test.action, f.Genesis.Roster())))
+			if took := time.Since(began); took > time.Second != test.awaited {
+				t.Errorf("%s, and the guard took %v", name, took)
+			}
+		})
+	}
 }

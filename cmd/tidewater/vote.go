@@ -32,17 +32,17 @@ func (a *app) voteCommand() *cobra.Command {
 			return err
 		}
 		var risks client.Progress
-		cleared := *anyway
+		judged := false
 		if args[1] == "yes" && !*anyway {
 			// This is the guard's own judgement. To ask again would wait once more for each silent node.
 			risks, err = c.Progress(ctx, p)
-			cleared = err == nil && risks.Objection == ""
+			judged = err == nil
 		}
 		var briefing strings.Builder
 		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Holdings, risks.Cautions))
 		progress("%s votes %s on proposal %s, by %s:\n%s", c.Profile().Name, args[1], p.ID, p.Proposer, strings.TrimRight(briefing.String(), "\n"))
 		cast := c.Vote
-		if cleared {
+		if *anyway || judged && risks.Objection == "" {
 			cast = c.VoteAnyway
 		}
 		saved, err := write.keep(cast(ctx, p.ID, args[1] == "yes"))
@@ -54,7 +54,10 @@ func (a *app) voteCommand() *cobra.Command {
 			said = "This vote was already saved, at position %d, and counts only once.\n"
 		}
 		// The vote is saved, so failing to read its effect is no failure of the command.
-		view, err := viewProposal(ctx, c, p.ID)
+		view := proposalView{Progress: risks}
+		if view.Proposal, err = c.Proposal(ctx, client.Read{}, p.ID); err == nil && (!judged || view.State != p.State) {
+			view.Progress, err = c.Progress(ctx, view.Proposal)
+		}
 		if err == nil {
 			result["state"] = view.State
 		}
