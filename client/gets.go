@@ -15,18 +15,18 @@ import (
 // of them has, and ends before each does, so it is as fresh as a call of their own would be.
 
 const (
-	// With fewer calls than this under way, a Get leaves at once.
+	// With fewer Gets than this under way, alone or in shared calls, another leaves at once.
 	crowdedGets = 8
 	// sharedKeys is the most in a shared call. So many of the largest rows still fit in one answer.
 	sharedKeys = 48
-	// A shared call leaves when it is full, when another call ends, or after sharedGetWait.
+	// A shared call leaves when it is full, when the Gets under way are few again, or after sharedGetWait.
 	sharedGetWait = time.Millisecond
 )
 
 // gets lets a client's concurrent Gets share calls.
 type gets struct {
 	mu       sync.Mutex
-	underway int
+	underway int          // callers whose call has left
 	open     []*sharedGet // that have yet to leave, oldest first; at most one for each node that callers name
 }
 
@@ -34,6 +34,7 @@ type gets struct {
 type sharedGet struct {
 	node    string
 	keys    [][]byte
+	callers int
 	due     chan struct{} // closed once it is no longer open
 	done    chan struct{}
 	reply   *Values // nil if it has failed
@@ -45,7 +46,7 @@ func (g *gets) get(ctx context.Context, c *Client, q question, keys [][]byte) (*
 	shared, first := g.join(q.node, keys)
 	switch {
 	case shared == nil:
-		defer g.end()
+		defer g.end(1)
 		return c.get(ctx, Read{}, q, keys)
 	case first == 0:
 		g.lead(ctx, c, q, shared)
@@ -78,7 +79,7 @@ func (g *gets) join(node string, keys [][]byte) (shared *sharedGet, first int) {
 		shared = &sharedGet{node: node, due: make(chan struct{}), done: make(chan struct{})}
 		g.open = append(g.open, shared)
 	}
-	first = len(shared.keys)
+	first, shared.callers = len(shared.keys), shared.callers+1
 	shared.keys = append(shared.keys, cloneAll(keys)...) // the caller may give up, and use their memory again
 	return shared, first
 }
@@ -86,7 +87,7 @@ func (g *gets) join(node string, keys [][]byte) (shared *sharedGet, first int) {
 // dispatch lets a call leave, if it is still open. It needs g.mu.
 func (g *gets) dispatch(shared *sharedGet) {
 	if i := slices.Index(g.open, shared); i >= 0 {
-		g.open, g.underway = slices.Delete(g.open, i, i+1), g.underway+1
+		g.open, g.underway = slices.Delete(g.open, i, i+1), g.underway+shared.callers
 		close(shared.due)
 	}
 }
@@ -106,14 +107,14 @@ func (g *gets) lead(ctx context.Context, c *Client, q question, shared *sharedGe
 		shared.timeout, _ = errors.AsType[*Error](err)
 	}
 	close(shared.done)
-	g.end()
+	g.end(shared.callers)
 }
 
-// end notes that a call has ended.
-func (g *gets) end() {
+// end notes that the call of so many callers has ended.
+func (g *gets) end(callers int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.underway--; g.underway < crowdedGets && len(g.open) > 0 {
+	if g.underway -= callers; g.underway < crowdedGets && len(g.open) > 0 {
 		g.dispatch(g.open[0])
 	}
 }
