@@ -149,3 +149,6 @@ func (c *Core) releaseReads() uint64 {
 	}
 	return r.released
 }
+
+// OfReads tells whether a message is a request for reads, or the answer to one.
+func (m *Message) OfReads() bool { return m.Kind == KindAskRead || m.Kind == KindReadIndex }

@@ -112,6 +112,15 @@ func (m *Mesh) Send(to string, lane Lane, build func(buffer []byte) []byte) {
 	}
 }
 
+// Together runs send, and has the frames that it sends to a node leave in one write.
+func (m *Mesh) Together(to string, send func()) {
+	if l := m.linkTo(to); l != nil {
+		l.conn.Promptly(promptBytes, send)
+	} else {
+		send()
+	}
+}
+
 // Room returns how many more bytes a lane to a node takes without keeping others waiting. Send takes a
 // frame whatever this says, so each sender bounds what it has in flight.
 func (m *Mesh) Room(to string, lane Lane) int {

@@ -18,6 +18,7 @@ const (
 // Mesh is the links to the other nodes, as in package peer.
 type Mesh interface {
 	Send(to string, lane peer.Lane, build func(buffer []byte) []byte)
+	Together(to string, send func())
 	Room(to string, lane peer.Lane) int
 	Pace(to string) peer.Pace
 	Release(of string) governance.Release
@@ -28,16 +29,35 @@ func (p *Pipeline) width(to string) replica.Width {
 	return replica.Width{Room: p.Mesh.Room(to, peer.Replicate), Rate: pace.Limit, Crowded: pace.Crowded}
 }
 
+// send keeps the order of each node's messages, and spoils the slice. The leader's answer to a node's reads shares a
+// write with the next round's heartbeat. Those writes are most of what reads cost the ordered goroutine.
 func (p *Pipeline) send(envelopes []replica.Envelope) {
-	for _, envelope := range envelopes {
-		lane := peer.Control
-		if envelope.Message.InStream() {
-			lane = peer.Replicate
-		} else if envelope.Message.Vital() {
-			lane = peer.Vital
+	for i, first := range envelopes {
+		if first.Message == nil {
+			continue
+		} else if !first.Message.OfReads() {
+			p.sendOne(first)
+			continue
 		}
-		p.Mesh.Send(envelope.To, lane, envelope.Message.Append)
+		p.Mesh.Together(first.To, func() {
+			for j := i; j < len(envelopes); j++ {
+				if envelopes[j].To == first.To {
+					p.sendOne(envelopes[j])
+					envelopes[j].Message = nil
+				}
+			}
+		})
 	}
+}
+
+func (p *Pipeline) sendOne(envelope replica.Envelope) {
+	lane := peer.Control
+	if envelope.Message.InStream() {
+		lane = peer.Replicate
+	} else if envelope.Message.Vital() {
+		lane = peer.Vital
+	}
+	p.Mesh.Send(envelope.To, lane, envelope.Message.Append)
 }
 
 // Receive takes a peer's frame. A relay passes it on before anything else.
