@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -221,14 +222,45 @@ func (c *Client) account(ctx context.Context, e endpoint) (*Account, error) {
 		return nil, errClosed()
 	}
 	defer c.background.Done()
-	ways := []func(context.Context) (*Account, error){func(ctx context.Context) (*Account, error) { return w.dialForAccount(ctx, e) }}
+	var undialled error
+	ways := []func(context.Context) (*Account, error){func(ctx context.Context) (account *Account, _ error) {
+		account, undialled = w.dialForAccount(ctx, e)
+		return account, undialled
+	}}
 	pause := pingAfter + doubtAfter
 	w.mu.Lock()
 	if n := w.nodes[e.name]; n != nil && n.usable() {
 		ways, pause = slices.Insert(ways, 0, n.openLinks()[0].account), pause+n.roundTrip
+	} else if n != nil && n.trouble == nil {
+		ways = slices.Insert(ways, 0, n.firstAccount)
 	}
 	w.mu.Unlock()
-	return hedge.Race[*Account]{Pause: pause, Attempt: func(ctx context.Context, way int) (*Account, error) { return ways[way](ctx) }}.Among(ctx, len(ways))
+	account, err := hedge.Race[*Account]{Pause: pause, Attempt: func(ctx context.Context, way int) (*Account, error) { return ways[way](ctx) }}.Among(ctx, len(ways))
+	if errors.Is(err, errNoFirstLink) {
+		err = cmp.Or(undialled, ctx.Err(), err)
+	}
+	return account, err
+}
+
+var errNoFirstLink = errors.New("the client's first dial has brought no link")
+
+// firstAccount waits for the dial with which a new client begins, which spares both sides a second handshake.
+func (n *node) firstAccount(ctx context.Context) (*Account, error) {
+	for w := &n.client.network; ; {
+		w.mu.Lock()
+		changed, links, failed := *w.changed.Load(), n.openLinks(), n.trouble != nil
+		w.mu.Unlock()
+		if failed || ctx.Err() != nil || n.life.Err() != nil {
+			return nil, errNoFirstLink
+		} else if len(links) > 0 {
+			return w.accountOverNew(ctx, links[0])
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-n.life.Done():
+		}
+	}
 }
 
 func (w *network) dialForAccount(ctx context.Context, e endpoint) (*Account, error) {
@@ -239,7 +271,11 @@ func (w *network) dialForAccount(ctx context.Context, e endpoint) (*Account, err
 	if err != nil {
 		return nil, err
 	}
-	// The client may be new, and its directory old.
+	return w.accountOverNew(ctx, l)
+}
+
+// accountOverNew first learns the node's directory, since the client may be new, and its own old.
+func (w *network) accountOverNew(ctx context.Context, l *link) (*Account, error) {
 	if body, err := l.ask(ctx, protocol.KindWatch, &protocol.Watch{}, false); err == nil {
 		if pulse, err := protocol.ParsePulse(body); err == nil && pulse.Directory != w.directoryHash() {
 			_ = w.refresh(ctx, l) // a node that has no directory to show still has a status
