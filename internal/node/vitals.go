@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -71,12 +72,8 @@ func (n *node) watchHealth() (stop func()) {
 	var jobs sync.WaitGroup
 	repeat := func(job func()) {
 		jobs.Go(func() {
-			for ctx.Err() == nil {
+			for ; ctx.Err() == nil; wake.Poll(ctx, samplePeriod) {
 				job()
-				select {
-				case <-time.After(samplePeriod):
-				case <-ctx.Done():
-				}
 			}
 		})
 	}

@@ -58,7 +58,7 @@ func (n *Node) StillNeeded() string {
 // tells the directory to a node that is mending, and so keeps no links.
 func (n *Node) takeCensuses(ctx context.Context) {
 	askedAt, share := time.Now(), rand.Float64() // Nodes that start together must not all ask at once.
-	for wake.Sleep(ctx, retryPause) {
+	for wake.Poll(ctx, retryPause) {
 		serving := n.named(governance.Voter, governance.Joiner, governance.Observer)
 		pause := censusPausePerNode
 		if n.isRetired(n.Name) || n.mustAsk() || n.Bucket != nil && !n.heardMajority() {

@@ -87,7 +87,7 @@ func (n *Node) takeStock() []copies.Span {
 
 // watchStock keeps Holes and Wanted current until ctx ends.
 func (n *Node) watchStock(ctx context.Context) {
-	for ; ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; wake.Poll(ctx, retryPause) {
 		n.takeStock()
 		n.tellReturned()
 	}

@@ -43,7 +43,7 @@ func (n *Node) Keep(ctx context.Context) {
 		watching.Go(func() { n.Bucket.Run(ctx) })
 		watching.Go(func() { n.storeSnapshots(ctx) })
 	}
-	for lookedAt := time.Now(); ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
+	for lookedAt := time.Now(); ctx.Err() == nil; wake.Poll(ctx, retryPause) {
 		if n.wantedEntries() > 0 {
 			n.fill(ctx)
 		} else if len(n.Ledger.Missing()) > 0 && time.Since(lookedAt) >= lookForLostEvery {

@@ -104,7 +104,7 @@ func (n *Node) outwaitDrain(ctx context.Context) bool {
 
 // watchLoad samples the load until ctx ends, so that a stall is seen and the first request finds the load known.
 func (n *Node) watchLoad(ctx context.Context) {
-	for ; ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; wake.Poll(ctx, retryPause) {
 		n.pacer.delay(time.Now(), n.Ledger.Committed(), 0)
 	}
 }

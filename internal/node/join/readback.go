@@ -36,7 +36,7 @@ func (r *readBack) since(retired int) uint64 {
 
 func (n *Node) readBackOnRequest(ctx context.Context) {
 	var position uint64
-	for retired := 0; wake.Sleep(ctx, retryPause); {
+	for retired := 0; wake.Poll(ctx, retryPause); {
 		if !n.readBack.asked.Swap(false) {
 			continue
 		}
