@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +23,6 @@ func (a *app) connected(run connectedFunc) runFunc { return a.connectedWith(clie
 
 func (a *app) connectedWith(options client.Options, run connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		collectLate()
 		if options.Governing {
 			if _, err := a.governingProfile(); err != nil {
 				return err
@@ -36,14 +33,6 @@ func (a *app) connectedWith(options client.Options, run connectedFunc) runFunc {
 			defer cancel()
 			return run(ctx, c, args)
 		})
-	}
-}
-
-// collectLate is for a command that makes one exchange. Its handshakes take the heap just past the 4 MB at which Go first
-// collects, and that collection would be a quarter of all its work.
-func collectLate() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
 	}
 }
 
@@ -135,7 +124,6 @@ func (a *app) reading(cmd *cobra.Command, run func(ctx context.Context, c *clien
 	cmd.Flags().BoolVar(&read.Stale, "stale", false, "take any node's answer that is not behind this profile's session")
 	cmd.Flags().StringVar(&read.Node, "node", "", "the node to ask")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		collectLate()
 		return a.using(read.Node, func(c *client.Client) error {
 			ctx, cancel := a.bounded(cmd)
 			defer cancel()

@@ -98,6 +98,8 @@ func run() int {
 		Short:         "A ledger of bills of lading and letters of credit, run by its members together",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRun: collectLate(),
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.as, "as", os.Getenv("TIDEWATER_AS"), "a member's or auditor's profile `folder` (or TIDEWATER_AS)")
