@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/consensus"
-	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
