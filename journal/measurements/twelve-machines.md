@@ -58,3 +58,9 @@ The faults ran between the regions, at 25,000 writes/s with shared signatures, o
 
 The benchmark reports whole seconds, so "a new write" leaves out those of the second in which the majority came back. After the long outage that second's last write, old or new, ended at 3.3 s.
 A leader stood 0.47 s after each short outage, and the nodes opened their stores up to 0.4 s apart.
+
+## The third question
+
+Between regions the p99 is over twice as far above the round trip on separate machines as on one, so one machine cannot show where that time goes. Nor can it show why a leader with 8 cores
+stops at 150,000 single writes a second while some are idle. So: which stages of a write hold the median and the tail on separate machines, how much of that does a bare echo
+suffer too, and what does each candidate change gain there? The same twelve voters and three generators answer these.
