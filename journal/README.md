@@ -40,6 +40,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Links that are too narrow](decisions/narrow-links.md) | The leader takes only the writes that its links to the best majority can carry, and gives up the lead if its own line is bad. |
 | [Datagrams, and a pacer that classifies nothing](decisions/datagrams.md) | Long links now send sealed UDP where it passes, cut their rate only while that helps, and tell clients to stay when the path is full. |
 | [The wait between regions](decisions/between-regions.md) | A link sends no parity while its path loses nothing, and links do not use BBR. |
+| [Hops between regions](decisions/hops-between-regions.md) | The leader feeds its neighbours itself while its uplink has room, and leaves a relay whose machine is starved. |
 | [Compression between regions](decisions/compression-between-regions.md) | A long link compresses what is waiting, in segments that stand alone. |
 
 ## Load and speed
@@ -61,6 +62,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A busy node is not a far one](decisions/busy-nodes.md) | Queues do not count as distance, and in a surge near followers pass the leader's entries on. |
 | [Twelve voters, stage by stage](decisions/twelve-voters.md) | Rounds are 2 ms apart under load, and more followers are fed at once, since the tail came from housekeeping. |
 | [The peak, a third time](decisions/the-peak.md) | A round ends with a beat, and followers see it early only if it is much work. It accounts for the missed goals part by part, also between regions. |
+| [A full leader](decisions/a-full-leader.md) | The leader's workers leave threads for the ordered goroutine. Clients are not steered away from it, and every limit on a write's way stays. |
 | [Wake-ups](decisions/wake-ups.md) | A goroutine that sleeps in the kernel keeps Go's monitor thread slow. It **replaced** the timer slack, which had delayed every hand-off between goroutines. |
 | [A leader's failure with twelve voters](decisions/failover-of-twelve.md) | Chains of requests survive an election, and a voter that lags catches up during one. |
 | [Who leads, in one function](decisions/placement.md) | One pure function has every ground for giving up the lead, and two rules that no test needed are gone. |

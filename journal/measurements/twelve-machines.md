@@ -64,3 +64,6 @@ A leader stood 0.47 s after each short outage, and the nodes opened their stores
 Between regions the p99 is over twice as far above the round trip on separate machines as on one, so one machine cannot show where that time goes. Nor can it show why a leader with 8 cores
 stops at 150,000 single writes a second while some are idle. So: which stages of a write hold the median and the tail on separate machines, how much of that does a bare echo
 suffer too, and what does each candidate change gain there? The same twelve voters and three generators answer these.
+
+[Hops between regions](../decisions/hops-between-regions.md) and [a full leader](../decisions/a-full-leader.md) have the answers. Two runs with a starved generator reported wrong answers, by a fault of our script:
+the generator outlived its run, and met the next run's empty network, which had the same genesis.

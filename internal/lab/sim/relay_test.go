@@ -212,3 +212,27 @@ func TestNarrowPipeCausesNoStormOfResends(t *testing.T) {
 		s.expect(crossings() < 1.3 && s.counts["elections"] == 1, "%.2f crossings, %d elections", crossings(), s.counts["elections"]-1)
 	})
 }
+
+func TestTardyRelayIsLeftAndNothingIsSentTwice(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.load(10 * ms)
+		crossings := s.crossings()
+		s.repeat(23*ms, func() bool { s.pause(s.machine(4), 15*ms); return true })
+		s.runFor(2 * time.Second)
+		passed := s.record(sentBy(4), relayed)
+		s.runFor(time.Second)
+		s.expect(len(passed.caught) == 0 && crossings() <= 1, "n4 still relays %d messages, with %.2f crossings", len(passed.caught), crossings())
+	})
+}
+
+func TestLeaderFeedsItsNeighboursItselfButInASurge(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		passed := s.record(sentTo(2, 3), relayed)
+		s.load(50 * ms)
+		s.runFor(time.Second)
+		s.expect(len(passed.caught) == 0, "%d messages went through a neighbour", len(passed.caught))
+		s.load(ms)
+		s.runFor(time.Second)
+		s.expect(len(passed.caught) > 0, "in a surge the neighbours share a relay")
+	}, func(w *weather) { w.limits.SurgeRate = 50 << 10 })
+}

@@ -119,6 +119,7 @@ func (c *Core) heartbeat() {
 	}
 	c.stopIfInvalid()
 	l.findRegions(c.near, c.inSurge())
+	l.reviewRelays(c.inSurge(), c.inCrowd())
 	c.noteCommit()
 	for _, p := range l.followers {
 		c.chooseSupplier(p)

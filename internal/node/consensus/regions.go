@@ -47,7 +47,7 @@ func (c *Core) nearToTell(name string) []string {
 
 // findRegions groups the far voters. Two share a region only if each says that the other is near.
 func (r *replicator) findRegions(near map[string][]string, surging bool) {
-	r.regions = nil
+	r.regions, r.home = nil, nil
 	for _, p := range r.followers {
 		if p.region = nil; !p.voter || p.link.roundTrip < leastFarTrip {
 			continue
@@ -70,7 +70,7 @@ func (r *replicator) findRegions(near map[string][]string, surging bool) {
 }
 
 // findHome lets the leader's neighbours share a relay too, since in a backlog its uplink is what limits all regions.
-// The extra hop costs nothing if every commit waits for a far voter anyway.
+// reviewRelays decides when they do.
 func (r *replicator) findHome(surging bool) {
 	var home region
 	far := 0
@@ -82,6 +82,7 @@ func (r *replicator) findHome(surging bool) {
 		}
 	}
 	if far > len(home) {
+		r.home = home
 		for _, p := range home {
 			p.region = home
 		}

@@ -64,34 +64,6 @@ func carriersFor(party []*progress, m *Message) []*progress {
 	return partyOf(p, func(q *progress) bool { return q.next >= m.end() })
 }
 
-// pickRelay returns the first of those that failed longest ago, or never. So the choice stands until the relay fails.
-func (r *replicator) pickRelay(party []*progress) (relay *progress) {
-	if len(party) == 1 {
-		return nil
-	}
-	for _, p := range party {
-		if (relay == nil || p.failedAt < relay.failedAt) && p.refusal == NotRefused && r.present(p) && !r.slowerThanNeighbour(p) {
-			relay = p
-		}
-	}
-	return relay
-}
-
-// slowerThanNeighbour tells whether a follower's acks come much later than usual, and a neighbour's do not. A full pipe
-// delays them alike. Only new messages take another way, so nothing is sent twice.
-func (r *replicator) slowerThanNeighbour(p *progress) bool {
-	return slices.ContainsFunc(p.region, func(q *progress) bool {
-		return p.link.longerBack() > q.link.longerBack()+r.silence() && q.refusal == NotRefused && r.present(q)
-	})
-}
-
-// present tells whether a far follower is connected, and has been heard about as lately as its neighbours. When
-// all of them are silent, another relay would do no better. Early in a term it goes by the answers to pings.
-func (r *replicator) present(p *progress) bool {
-	return p.link.up && (p.heardAt > 0 || r.peers.inTouch(p.name)) &&
-		r.silentFor(p) <= patienceWith(p, r.silence())
-}
-
 // shares tells whether a follower can take what is sent to a neighbour.
 func (r *replicator) shares(p *progress) bool {
 	return p.link.up && !p.supplied() && p.windowBytes < windowsWhileSharing*r.windowFor(p) && r.clock.now >= p.pausedUntil

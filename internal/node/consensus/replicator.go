@@ -30,7 +30,11 @@ type replicator struct {
 	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
 	round uint64
-	says  Traits // of itself, in the heartbeats
+	says  Traits       // of itself, in the heartbeats
+	beats [16]sentBeat // the latest, the newest first
+
+	home            region        // its neighbours, if every commit needs a far voter too
+	homeSharesUntil time.Duration // they share a relay until then
 }
 
 // head is what a leader has to give out.
@@ -95,6 +99,8 @@ func (c *Core) Awaits(name string, saves bool) {
 // beat begins a round for which every follower gets a heartbeat, and makes up for what may have been lost.
 func (r *replicator) beat(says Traits) {
 	r.round, r.says = r.round+1, says
+	copy(r.beats[1:], r.beats[:])
+	r.beats[0] = sentBeat{r.round, r.clock.now}
 	for _, p := range r.followers {
 		if p.beatDue = true; p.width.narrow() && r.clock.since(p.mendedAt) < r.timing.ElectionTimeout {
 			continue // all that is probably still on its way

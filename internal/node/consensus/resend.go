@@ -29,7 +29,7 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 		}
 		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
 	}
-	p.echoed = max(p.echoed, m.Round)
+	r.timeAnswer(p, m.Round)
 	if p.said = m.Size; m.Stored > p.stored {
 		p.stored, p.storedAt = m.Stored, r.clock.now
 	}
