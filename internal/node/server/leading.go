@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,8 @@ type hearing struct {
 }
 
 func (s *Server) startJudging(threads int) {
-	s.preparing.start(threads)
+	// Go has no priorities. If workers could take every thread, the ordered goroutine and the links would wait behind them.
+	s.preparing.start(threads - threads/3)
 	another := s.crew.Task(s.judgeWrites)
 	s.queue = admission.NewQueue[forwarded](s.now, func() {
 		if s.preparing.hasPlace() {
@@ -91,7 +93,10 @@ func (s *Server) judgeWrites() {
 		} else {
 			s.endHearing(h)
 		}
-		s.preparing.leave(place)
+		// A goroutine that this one has woken, such as the ordered one, waits for this very thread. See journal/decisions/a-full-leader.md.
+		if s.preparing.leave(place); s.queue.Holds() {
+			runtime.Gosched()
+		}
 	}
 }
 
