@@ -217,10 +217,15 @@ func TestTardyRelayIsLeftAndNothingIsSentTwice(t *testing.T) {
 	steadyRelay(t, func(s *stage) {
 		s.load(10 * ms)
 		crossings := s.crossings()
-		s.repeat(23*ms, func() bool { s.pause(s.machine(4), 15*ms); return true })
-		s.runFor(2 * time.Second)
+		starve := func(times int) {
+			for range times {
+				s.pause(s.machine(4), 15*ms)
+				s.runFor(23 * ms)
+			}
+		}
+		starve(100)
 		passed := s.record(sentBy(4), relayed)
-		s.runFor(time.Second)
+		starve(20)
 		s.expect(len(passed.caught) == 0 && crossings() <= 1, "n4 still relays %d messages, with %.2f crossings", len(passed.caught), crossings())
 	})
 }

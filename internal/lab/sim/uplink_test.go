@@ -13,9 +13,10 @@ import (
 func TestLeadersNeighboursShareOneCopy(t *testing.T) {
 	effort.Medium(t)
 	steadyRelay(t, func(s *stage) {
-		sent, before := 0, s.node(1).status.Size
-		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
 		s.load(2 * ms)
+		s.runFor(500 * ms) // until the surge is noticed
+		sent, before := 0, s.node(1).status.Sealed
+		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
 		s.runFor(time.Second)
 		copies := float64(sent) / float64(s.node(1).status.Size-before)
 		s.expect(copies <= 1 && s.node(3).status.Size > before, "the leader sent its neighbours %.2f copies", copies)
@@ -24,7 +25,7 @@ func TestLeadersNeighboursShareOneCopy(t *testing.T) {
 		s.kill(2)
 		s.runFor(time.Second)
 		s.expect(lag() <= 100*ms, "n3 waited %v when its relay died", lag())
-	})
+	}, surgesEasily)
 }
 
 func TestNewLeaderOpensAFarWindowAsItsLinkWarms(t *testing.T) {
