@@ -91,6 +91,9 @@ func readFeed(ctx context.Context, reader *feed.Reader, follow bool) error {
 	}
 	err := read(ctx)
 	if err != nil && client.ResultOf(err) == 0 {
+		if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+			err = fmt.Errorf("the feed was stopped before its end: %w", context.Cause(ctx))
+		}
 		return exitError{exitNotNow, err} // the handler's or the disk's trouble is no verdict
 	}
 	return err
