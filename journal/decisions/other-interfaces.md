@@ -20,8 +20,6 @@ The reader now drops what it has fetched when the order changes. `TestAFeedHands
 ## What was left alone
 
 - A bulk issue spends 70% of its time on the receipts' files. Each is locked, synced and renamed, since it holds the salt. Its time varies threefold with the disk, in both releases.
-- `status` takes 10 ms longer than in 0.3.0, for no known reason.
-- A read's p99 is 3 ms longer. A read now goes to two nodes unless it goes to the member's own.
 
 ## Beside 0.3.0
 
@@ -43,3 +41,62 @@ These are three alternating runs of 797e7fd9 and of 0.3.0, with 12 voters and a 
 | an issue of 20,000 bills | 5,629, 11,525, 5,997 | 4,798, 12,824, 14,614 |
 | p99 of 100,000 reads a second | 16.2, 16.6, 17.4 | 14.1, 13.3, 11.6 |
 | p99 of 25,000 writes a second through a gateway | 12.0, 12.0, 12.2 | 18.1, 17.2, 15.1 |
+
+## The three that were slower
+
+`record get`, `status` and the p99 of reads were slower than in 0.3.0. After the changes below they were timed again, in three alternating runs on 32 cores, with 12 voters and a **fresh** ledger. Times are in ms.
+The host was short of processors in the first run of this release, and in the last two of 0.3.0. So the commands are clearly quicker, and the reads are shown only to be no slower.
+
+| | now | 0.3.0 |
+|---|---|---|
+| `record put` | 33, 29, 30 | 40, 42, 34 |
+| `record get` | 31, 25, 26 | 37, 37, 32 |
+| `status` | 31, 25, 28 | 52, 49, 40 |
+| p50 of 100,000 reads a second | 5.5, 3.8, 4.4 | 5.0, 7.1, 5.7 |
+| their p99 | 16.8, 11.3, 10.0 | 12.8, 16.6, 13.7 |
+
+### The commands
+
+We suspected the packages' initialisers, but the S3 client adds under 1 ms to those. What counts is that they allocate 0.4 MB more, which brings Go's first collection forward into the program's start.
+`version` took 12.6 ms in 0.3.0, 15.9 now, and 13.3 now with `GOGC=400`. These are medians of 15 alternating runs on 16 cores.
+
+| change | by itself |
+|---|---|
+| `status` asks over the connections that a new client is dialling anyway. It made two handshakes with each node. | `status`: 47.1 ms, then 42.5 |
+| A brief command collects only once its heap has 16 MB. | `status`: 42.5, then 34.8. `record get`: 44.2, then 35.1. |
+| That setting moves to the program's start, and covers writes too. | Not timed apart. By `version` it is worth 2.6 ms. |
+
+A certificate for each connection is 5% of a command's processor time. We did not share one, since they are made in parallel.
+
+### Reads
+
+A node's answer took 2.2 ms, nearly all of it the round with the leader, but the caller waited 9.6. The rest was a queue in the client, whose generator has six to eight threads.
+Each call that ended let one more leave, so every client kept eight small calls under way, and a checked read sends each twice. At the leader, the ordered goroutine spent three quarters of its time in writes to sockets.
+
+These are single runs of 3 s at 100,000 reads a second, on 16 cores of a machine whose other cores were overloaded. Only figures in one row can be compared.
+
+| change | p50 and p99 before, ms | after | |
+|---|---|---|---|
+| Gets share a call once eight *callers* are under way, and not eight calls. | 24.9, 71; 16.5, 37 | 15.6, 34; 12.9, 31 | Kept. A few readers still never wait. |
+| They share from two calls on. | 13.5, 30 | 10.1, 23 | The same effect, but a third reader would wait. |
+| The same, and a shared call waits 2 ms in place of 1. | 10.1, 23 | 11.9, 30 | Worse. |
+| The leader's answer to a node's reads shares a write with the next heartbeat. | 7.7, 19; and later 15.6, 34; 12.9, 31 | 6.5, 18; and later 12.9, 33; 11.9, 28 | Kept. The gain in time is within the noise, but 22,200 messages a second take 16,100 writes. |
+| A round of reads begins beside another only after 4 ms, in place of 1. | 6.5, 18 | 6.8, 18 | Nothing. Rounds seldom overlap. |
+| The same, and a follower asks again only after 4 ms. | 6.5, 18 | 9.9, 23 | Worse. |
+
+### An idle node
+
+A trace showed ten loops that each woke the process on a timer of their own, four or ten times a second. Nine now wake at multiples of their periods. Four idle networks of 12 voters ran side by side for 24 s on crowded cores.
+
+| | 0.3.0 | 9fb2bc5 | before | now |
+|---|---|---|---|---|
+| a node's mean share of a core, % | 5.6 | 4.8 | 5.8 | 5.1 |
+| times a second that a follower's threads are run | 1,420 | 1,050 | 1,510 | 1,210 |
+
+The only new loop since 9fb2bc5 is that of the feeds' index, with five wake-ups a second. It cannot explain the whole rise, and we did not find the rest.
+
+## Votes beside a silent node
+
+A proposal of an observer and 12 votes by the command took 0.8 s on four voters, and 40.5 s while another observer was paused. `vote` asked all nodes before the vote and again after it, and gave each 3 s.
+It now asks again only if the proposal's state has changed. And the guard waits the full 3 s only where a silent node's answer could decide: for a loss, for a proposal that can shut nodes out, or if the new voters need that node.
+The same votes now take 2.7 s. By the arithmetic, the first change halves the wait; they were not timed apart. A silent node that has retired still costs each vote 2 s, since no other node can say that it is gone.

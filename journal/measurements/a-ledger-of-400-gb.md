@@ -98,3 +98,42 @@ These ran with no writes, while the joiner or the audit kept the bucket busy. A 
 | A joiner that filled its holes from its bucket warned every minute that no peer gave it anything. | The minute begins at the last progress. | |
 
 **Left to do.** A feed from the bucket waits for one request at a time, and so does the feeds' index. A joiner could index each pack as it checks it, and so read the history once. A retirement has every voter read its whole bucket, where a majority would do.
+
+## Afterwards, on one machine
+
+Each figure is one run. The machine's other cores were overloaded, and shared the disk.
+
+### The snapshot's rate
+
+Three idle voters and a joiner with 8 threads ran in a network namespace whose loopback was limited by `tc tbf`, with no added delay. The snapshot had 423 MB, and the time includes the building of the store.
+
+| link, MB a second | time | MB a second | share of the link |
+|---|---|---|---|
+| 125 | 3.59 s | 118 | 94% |
+| 542, as in the cluster | 1.08 s | 391 | 72% |
+| no limit to speak of | 1.04 s | 408 | |
+
+So the target of 80% is met at 1 Gbit/s, and **missed** on the cluster's link. There the joiner's processors are the limit. Its process took 6.3 s of them, or 15 ns a byte, so 8 threads could do 540 MB a second at the very most.
+An [earlier profile](an-old-ledger.md) put most of that in the hashing of rows. We changed nothing.
+
+### The others' waits while a joiner reads the history
+
+Three voters took 25,000 writes a second on 16 cores. An observer that had its snapshot was started, caught up, and fetched 6 million entries from its peers in 21 s.
+The p99 of the median second was 18 ms meanwhile, and 11 before and after. No write waited over 139 ms. That is 1.7 times, so **the target of 1.5 is missed** in this run.
+The joiner shared the voters' cores and disk, and had no bucket. A joiner on its own machine has still not been measured on quiet hosts.
+
+### The starved voter was not reproduced
+
+Five voters took 25,000 writes a second on 1.5 million bills. Two with a cache of 100 MB were starved together for 50 to 100 s, one with the bound of 64 MiB on waiting appends and one without.
+
+| how they were starved | most memory in MB, sampled every 10 s: no bound | with it |
+|---|---|---|
+| one core at a low priority; stopped for 1.4 s, and run for 1 | 601 | 620 |
+| the same, run for 0.25 s | 618 | 614 |
+| all cores; stopped for 1.4 s, and run for 0.2 | 599 | 601 |
+| a build whose ordered goroutine sleeps 0.5 ms for each entry; stopped for 1.4 s, and run for 0.6 | 548 | 717 |
+| that build, stopped for 2.2 s, and run for 0.8 | 546 | 544 |
+
+Frames took under 70 MB of each heap that we looked at. In the second run the links were replaced at every stop, and the queue still did not grow. In the last two the link to the leader came up only two or three times.
+A window is 8 MiB, so 4 GB would need 500 new links, or fewer if the appends were prepared, which about doubles their size here.
+**So the cause of the 5.3 GB is not known, and nothing shows that the bound removes it.** The cluster's nodes were also near their heap's limit and had a slow bucket, and these were not.
