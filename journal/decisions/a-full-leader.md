@@ -30,10 +30,12 @@ At 200,000 a second on the faster cluster, with six turns of a second each. The 
 | a worker yields its thread after each batch | 47, 43 | 159, 162 | 4.3 |
 | workers get six of nine threads | 49, 46 | 186, 218 | 4.2 |
 | five of nine | 50, 49 | 195, 326 | 4.3 |
-| **six of nine, and they yield** | 36, 36 | 110, 115 | 4.2 |
+| six of nine, and they yield | 36, 36 | 110, 115 | 4.2 |
 | they yield, and the leader uses no [relays among near voters](busy-nodes.md) | 72, 70 | 245, 224 | 4.5 |
 
-We kept the fifth row, with one difference: a worker yields only while batches wait, so that a leader at the peak wakes no further thread. That form has not run on separate machines.
+We built the fifth row in b2f49bf8, with one difference: a worker yielded only while batches waited, so that a leader at the peak would wake no further thread.
+**Its gain did not show again, so we removed it.** On a third cluster, whole runs of 12 s took turns at the same rate. The generators' p99s were 100 to 112 and 206 to 275 without it, and 168 to 175 and 158 to 262 with it.
+The hosts took up to half of a machine's time, which may hide a gain. But fewer workers could also slow an old ledger, where they wait for the disk, and we had not measured that.
 Three workers, or a queue of 8 inputs and not 64, gave a lower rate in a run that a starved generator spoiled.
 
 **Steering clients away from the leader** is the change of design. At 250,000 a second for 11 s, with workers that yield, all writes were saved either way.

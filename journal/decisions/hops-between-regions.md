@@ -65,3 +65,6 @@ The leader feeds its neighbours itself, which is two more copies inside its regi
 
 The leader also times each follower's answers to heartbeats, which pass no relay. It leaves a relay whose answers are on average half as late again as a neighbour's, and 2 ms more. The rows with and without relays bound the gain at 4 ms in the p50, and 10 in the p99.
 **That rule has fired only in the simulator.** No relay was starved on the second cluster, where it rightly changed none in 60 s.
+
+One run of 60 s on a third cluster had both changes and no tracer. Its p50s were 89.2, 91.9 and 170.8, and its p99s 98.6, 104.7 and 182.9, which is 19, 25 and 23 over the round trips. The hosts took 2% of the leader's time, and up to 14% of another machine's.
+The old code did not run beside it. Nor have we run a leader whose own uplink is narrow, which now carries two more copies until it shows itself full.

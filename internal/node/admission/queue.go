@@ -200,9 +200,6 @@ func (q *Queue[T]) Take(tickets []*Ticket[T], weight int) []*Ticket[T] {
 	return tickets
 }
 
-// Holds tells whether the last Take has left any batch waiting.
-func (q *Queue[T]) Holds() bool { return q.held.Load() }
-
 // dropCommitted forgets the batches that have committed, or were applied in a term that is over.
 func (c *class[T]) dropCommitted(term, commit uint64) {
 	for t := c.taken.first; t != nil; t = c.taken.first {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,8 +50,7 @@ type hearing struct {
 }
 
 func (s *Server) startJudging(threads int) {
-	// Go has no priorities. If workers could take every thread, the ordered goroutine and the links would wait behind them.
-	s.preparing.start(threads - threads/3)
+	s.preparing.start(threads)
 	another := s.crew.Task(s.judgeWrites)
 	s.queue = admission.NewQueue[forwarded](s.now, func() {
 		if s.preparing.hasPlace() {
@@ -93,10 +91,7 @@ func (s *Server) judgeWrites() {
 		} else {
 			s.endHearing(h)
 		}
-		// A goroutine that this one has woken, such as the ordered one, waits for this very thread. See journal/decisions/a-full-leader.md.
-		if s.preparing.leave(place); s.queue.Holds() {
-			runtime.Gosched()
-		}
+		s.preparing.leave(place)
 	}
 }
 
