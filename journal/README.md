@@ -209,6 +209,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The fault tests of 0.4.0](checks/fault-tests-of-0.4.0.md) | Whether each changed test is as strict, those that were restored, and the test that replaces each old script. |
 | [The release 0.4.0, checked from outside](checks/release-0.4.0.md) | The scripts of 107 earlier bugs, an upgrade of 12 voters under load, what each earlier release stored, and the README's commands. |
 | [Datagrams, and the changes to consensus, tested](checks/datagrams-and-consensus-tested.md) | Firewalls, translators and small MTUs on real processes, an upgrade under load, and the new entry in every reader. |
+| [A soak on separate machines](checks/soak.md) | Half an hour at the peak between regions, with power cuts, partitions and changes of nodes. |
 | [Where the manual disagreed with itself](checks/manual-disagreements.md) | Seventeen pairs of claims, and which of each stands. |
 | [Where a log or an archive is let go](checks/what-the-ledger-lets-go.md) | Each place that deletes or overwrites entries, and why that is safe. Its part on the archive is from before packs. |
 | [Where a state is let go](checks/where-a-state-is-let-go.md) | The same for the state. |
