@@ -67,6 +67,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A slow relay was kept](links/slow-relay-kept.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
+- [A link stays on strands that a firewall has forgotten (open)](links/forgotten-strands.md)
 - [A leader stays on a line that loses most of its packets (open)](links/leader-stays-on-bad-line.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 - [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)

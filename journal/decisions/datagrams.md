@@ -88,6 +88,17 @@ A policer delays no packet, so nothing shows that it has gone, and each of the l
 
 With seven voters at 2,000 writes/s on quiet cores, the worst new write of three runs waited 2.0, 3.0 and 5.6 s before the last row, and 1.9, 2.1 and 2.2 s with it. Those builds kept no third for parity. That stays open, as `slow-after-policer`.
 
+## A stock kernel's buffer
+
+The socket asks for 4 MB, and many kernels grant 212,992 bytes. We asked for that much instead, with 12 voters in three regions at 25,000 writes/s, and an outage of 5 s. Each had three runs on 32 cores.
+
+| buffer | datagrams that the sockets dropped at the peak rate | in the backlog | worst wait once a majority was back, s |
+|---|---|---|---|
+| 4 MB | 0 | 0 | 3.66; 1.73; 1.94 |
+| 212,992 bytes | 0 | 778; 665; 911 | 1.72; 2.06; 2.11 |
+
+The host was short of processors in all six, and more so in the second row. So the cost is not known well, but it is a few tenths of a second at most.
+
 ## Costs
 
 A client whose only near node has a narrow line of its own now stays with it, and is told "busy", even if its own way to the others is wide.

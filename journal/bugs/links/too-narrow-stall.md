@@ -26,3 +26,10 @@ The sender can tell that by itself, and [attempts 7 to 9](full-link.md#a-second-
 On strands the debt stays, and the attempts above have failed, so the script lives on as `narrow-without-datagrams`.
 
 With datagrams no stall has been seen. But the old script also fails if any node logs that an entry has waited 2 s, which a review saw in one run of three. So that script stays too.
+
+## A voter that trails commits only at waypoints
+
+A voter that trails cannot use the leader's newest certificate, and the ledger keeps one only for every 1,024 entries or 192 KiB. That is 1.6 s of a whole pipe of 1 Mbit/s.
+In a fix that came too late for 0.4.0, the leader remembers ten certificates a second for a minute, and sends them with the entries on a narrow link. The script's scenario logged the wait in one of two runs before, and in none of three after.
+
+That would not close the issue. Behind a policer with seven voters, two nodes still logged it in one of two runs, which was not traced. And seed 25 of the simulator's seeds on lines has a write of 2.1 s on a pipe of 1 Mbit/s with a queue of 200 ms.
