@@ -33,7 +33,7 @@ These figures are by `perf`, in µs a write, from one run each on the same Zen 3
 | two signatures, the commit and the rest | 0.85 | 0.26 | nothing |
 | all | 4.19 | 1.91 | |
 
-Those four changes move work to other goroutines, and save next to no CPU. Together with the stores' gap and the change to signatures below, they gave this on another such machine, in three alternating pairs.
+Those four changes move work to other goroutines, and save next to no CPU. Each one's figure is from its own part of a profile. Together with the stores' gap and the change to signatures below, they gave this on another such machine, in three alternating pairs.
 We did not run them apart. The first pair's earlier build had a starved host, which makes rounds longer and so serial time shorter.
 
 | | before | after |
@@ -44,6 +44,9 @@ We did not run them apart. The first pair's earlier build had a starved host, wh
 | 72,000 single writes/s for 8 s: p99, ms | 821; 202; 81 | 242; 125; 64 |
 | serial µs | 4.90; 4.32; 5.00 | 4.33; 4.46; 4.02 |
 | nodes' µs | 293; 291; 289 | 277; 286; 288 |
+
+**So both goals for serial time are missed.** Judging alone is over the targets of 1.5 and 0.8 µs.
+The next thing to try is a round that grows to 8 ms while over 64,000 entries come in a second, which by our estimate would leave 3.4 and 1.75 µs. It is one case in `rootInterval`, and passed the simulator. We did not time it, and so did not keep it.
 
 ## The processors at the peak
 
