@@ -52,6 +52,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Draining a backlog](decisions/backlog.md) | Five attempts on the 2 s bound after an outage enlarged the sockets' buffers, took work off the leader's ordered goroutine, and served the oldest writes first. Entry nodes and credit have since moved the backlog to the client. |
 | [Draining a backlog between regions](decisions/drain.md) | A far follower's window opens as its link warms, and a far node answers from excerpts while it trails. The 2 s bound is still missed at the peak. |
 | [An outage's backlog at the peak](decisions/backlog-at-the-peak.md) | Chains that fail go again as chains, and an old request becomes new when a new one follows it. On one machine the whole backlog still misses the bound, and so can new writes at 100 Mbit/s. |
+| [One copy of a backlog for each region](decisions/one-copy-of-a-backlog.md) | A far region got a backlog two or three times over one pipe. With one copy, new writes at 100 Mbit/s wait 2.3 to 2.8 s, which still misses the bound. |
 | [5,000 connections](decisions/connections.md) | A few epoll readers of our own serve all clients under `crypto/tls`, in place of a goroutine for each connection. |
 | [Reading on a beat](decisions/beat.md) | Under load, packets wake nobody. One goroutine reads all sockets every 400 µs, and judges what it has read. |
 | [Old writes and overload](decisions/old-writes.md) | A client marks its backlog as old, and nodes give that only the room that new writes leave. Each of the seven limits on a write has a promise that needs it. |

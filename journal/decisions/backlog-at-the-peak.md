@@ -48,7 +48,7 @@ Those runs lack the last row of the table above, and the change for overload bel
 Every write took 6.29 and 6.09 s with clients that wait, and 3.32 and 3.24 s with the default timeout. New writes at 100 Mbit/s took 5.60 s. With three voters that got about four crowded threads, they took 2.37 s.
 
 Three last runs had a host that was nearly quiet. Every write of a 10 s outage took 2.37 s with clients that wait, and new ones 1.90 s. But **at 100 Mbit/s, after an outage of 12 s, new writes took 4.21 and 7.37 s.**
-So that target has passed once and is not met. These runs were not traced. After 12 s the copies that clients gave up still need fences, and after 60 s they do not. The wider window for old writes, the 32 excerpts and later changes to the links had also landed since the run that passed.
+So that target has passed once and is not met. [A later trace](one-copy-of-a-backlog.md) found the causes. After 12 s the copies that clients gave up still need fences, and after 60 s they do not. The wider window for old writes, the 32 excerpts and later changes to the links had also landed since the run that passed.
 
 ### Where the 2 s go
 
