@@ -32,7 +32,7 @@ type Action struct {
 	File       *document.Document
 	Amount     Amount       // of an amendment, in place of its Cap
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
-	// ForApproval files the event, whether or not the member demands approval. The event itself is then never signed by this key alone.
+	// ForApproval files the event, whether or not the member demands approval. This key alone then never saves it.
 	ForApproval bool
 
 	memory versionMemory

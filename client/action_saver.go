@@ -26,6 +26,7 @@ type actionLedger interface {
 	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
 	Instruction(ctx context.Context, read Read, id string) (*Instruction, error)
 	Write(ctx context.Context, write entry.Write) (*Saved, error)
+	isSaved(ctx context.Context, e *trade.Event) (bool, error)
 	savedUnder(ctx context.Context, ref string) (*Event, error)
 }
 
@@ -92,9 +93,30 @@ func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Save
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
 	if a.ForApproval {
-		return s.followInstruction(ctx, e, true)
+		return s.onlyFile(ctx, a, e)
 	}
 	return s.writeEvent(ctx, e, write)
+}
+
+// onlyFile files an event, unless that is saved already. The rules take a filing without looking, so this looks: before,
+// to leave no needless instruction, and after, since "not now" says that the event was unsaved at that position.
+func (s actionSaver) onlyFile(ctx context.Context, a *Action, e *trade.Event) (*Saved, error) {
+	found, err := s.ledger.isSaved(ctx, e)
+	if err == nil && !found {
+		saved, answer := s.followInstruction(ctx, e, true)
+		if !hasRule(answer, RuleAwaitingApproval) && !hasRule(answer, RuleInstructionCancelled) {
+			return saved, answer
+		}
+		if found, err = s.ledger.isSaved(ctx, e); err != nil {
+			return nil, errorf(Unknown, RuleNoAnswer, "the write is filed, but its document could not be read: %v", err)
+		} else if !found {
+			return nil, answer
+		}
+	}
+	if err != nil {
+		return nil, unread(a, err)
+	}
+	return s.writeEvent(ctx, e, e.Write()) // which can only fetch the receipt
 }
 
 // fill completes an event from the state. One that is not new may have been saved already.

@@ -92,3 +92,19 @@ func (p *Preview) checkRepeats(ctx context.Context, c *Client, earlier rules.Ear
 	}
 	return p.denied(rules.Refuse(trade.RuleConflict, "another write has used this version or reference: at position %d, %s wrote to %s", first.Position, first.Member, first.Description))
 }
+
+// isSaved tells whether a proved entry is this very event, with or without an approval. It signs nothing.
+func (c *Client) isSaved(ctx context.Context, e *trade.Event) (bool, error) {
+	run, err := dryRunOf(ctx, c, e.Write(), false)
+	if err != nil {
+		return false, err
+	}
+	earlier, used := errors.AsType[rules.Earlier](run.verdict)
+	if !used {
+		return false, nil
+	}
+	if err = (&Preview{Details: *e}).checkRepeats(ctx, c, earlier); endedBy(err, trade.RuleConflict) {
+		return false, nil
+	}
+	return err == nil, err
+}

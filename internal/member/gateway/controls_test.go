@@ -78,6 +78,12 @@ func (w *world) dualControl(t *testing.T) {
 	saved = g.ok(t, "/v1/instructions/approve", at(filed.body["instruction"].(string), 1), dave...)
 	expect(t, g.ok(t, "/v1/bills/surrender", surrender), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
 
+	// A write that one key has saved already does not await approval.
+	id = w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("plain"), "number": "PLAIN", "holder": "bank5", "blank": true})["id"].(string)
+	saved = g.ok(t, "/v1/bills/surrender", at(id, 1))
+	expect(t, g.ok(t, "/v1/bills/surrender", at(id, 1, object{"for_approval": true})), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
+	expect(t, g.ok(t, "/v1/instructions/list", nil), object{"items": []any{}})
+
 	lines := loggedLines(t, logPath)
 	for _, want := range []string{
 		"alice 0 changeControls refused scope 0", "govern.token 0 changeControls sending  0", "bob 2 transferBill refused scope 0", "alice 1 transferBill sending  0",

@@ -8,3 +8,6 @@ That left the moment between the two calls, and we first thought that closing it
 
 That was wrong. A filing is a write of its own, which the rules take with or without a demand. The client had merely always tried the plain write first.
 With `Action.ForApproval` it signs only the filing, so nothing exists that could move the bill. The console's test now lifts the demand while the request is on its way.
+
+That fix had a bug of its own. The rules take a filing without looking at its write. So a write that one key had saved already, and that was repeated with the flag, was said to await approval for ever.
+The client now reads whether the write is saved, both before and after it files. If a proved entry shows that it is, the client fetches the receipt.
