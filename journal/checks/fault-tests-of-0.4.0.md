@@ -262,4 +262,28 @@ The voter with the writes now meets those behind a second before it meets the li
 
 So only the simulator holds the marks by themselves: six of its tests of liars fail without them. The first form of the new check was wrong, and failed the sound product at seed 2 in the two rounds in which the liar led.
 Such a liar feeds those behind for half a second before it resigns, so in the round that was traced the winner had all 2,333 entries. The check now applies only if their logs are in fact short, and those rounds remain weak.
-It then passed that seed, two rounds with 12 voters at 500 writes/s, and three runs under the race detector. **Nobody else has checked this repair.**
+It then passed that seed, two rounds with 12 voters at 500 writes/s, and three runs under the race detector. The next reading checked this repair.
+
+## The last changes before the release
+
+A sixth model, which wrote none of them, read every change to a fault test from 41d0420e to 5186044a. The verdicts rest on reading unless they name a run.
+
+| change | verdict | evidence |
+|---|---|---|
+| `turncoat`, 25568760 | Stricter | It keeps every fault and every check, and adds one. Two of its steps change places, so the voters behind get their chance first. The new check is left out without a word if one of them does not answer. |
+| The wait for a base before the first bundle is spoiled, e9fb71b8 | As strict | It adds a wait and 1,200 writes, all before the fault. They only make sure that no node still has the bundle in memory, and the tests demand the same afterwards. |
+| Two lanes under the race detector, 0e087a4d | As strict | One lane runs a pattern and the other skips it. With a small test of the same shape, each subtest ran exactly once. Limits, loads and seeds are the same, on half the cores. |
+| Shorter plain runs: 7be0bc63, abc75522, 7f9c1b63 | As strict in CI | `TIDEWATER_TEST_ALL` overrides each new skip. A plain `go test` loses `blackout`, `turncoat` and the test of a longer route. |
+| Renames: 2494925d, e160639b, 7f90e3ac, 519b0192 | As strict | Only names differ, word by word. |
+| The patterns of planted bugs, in those and in d329581a and fd1fa28c | As strict | Each plants the same bug in the renamed code. The planted bugs were not played again. |
+| New stories of a laggard and of relays: 7391f6fd, c13ebee8, 7bd519d5 | Stricter | They only add cases. The story of a tardy relay had its pauses changed after its first draft failed. Its author found 1.04 crossings in that draft both with and without the new rule, and kept the limit of 1. |
+| `TestLeadersNeighboursShareOneCopy`, 7bd519d5 | **Narrower** | Both limits are the same, but it now runs in a surge, since the leader otherwise sends each neighbour a copy on purpose. A new story demands that. Nothing showed that they share again after a crowded link, so the reader added a story with the old load and limit on copies. It fails without that rule. **No test covers the other sign of a full line, that all neighbours answer late.** |
+
+Ten scripts that showed bugs of 0.3.0 could no longer set their cases up, and were adapted. They are not part of this repository.
+
+| scripts | verdict |
+|---|---|
+| Five follow a changed type, flag or version of the rules. | As strict. No check differs. |
+| Three spoil a bundle inside a pack, where they had spoiled a file of entries. | As strict. They flip one bit of the same bundle, and demand the same gaps. |
+| One had passed at once if the manual lacked a certain sentence. | Stricter, since it now always runs. |
+| One cuts the index off at least seven packs, where it had removed index files. | As strict in its count and its time limit. It spares the short packs at the end, whose names change. |

@@ -28,6 +28,22 @@ func TestLeadersNeighboursShareOneCopy(t *testing.T) {
 	}, surgesEasily)
 }
 
+func TestLeadersNeighboursShareOneCopyLongAfterACrowdedLink(t *testing.T) {
+	effort.Medium(t)
+	steadyRelay(t, func(s *stage) {
+		s.narrowTo(crowded, farNodes...)
+		s.runFor(time.Second)
+		s.narrowTo(wide, farNodes...)
+		s.runFor(10 * time.Second)
+		sent, before := 0, s.node(1).status.Size
+		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
+		s.load(2 * ms)
+		s.runFor(time.Second)
+		copies := float64(sent) / float64(s.node(1).status.Size-before)
+		s.expect(copies <= 1 && s.node(3).status.Size > before, "the leader sent its neighbours %.2f copies", copies)
+	})
+}
+
 func TestNewLeaderOpensAFarWindowAsItsLinkWarms(t *testing.T) {
 	effort.Medium(t)
 	const window = 256 << 10
