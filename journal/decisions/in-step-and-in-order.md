@@ -46,7 +46,7 @@ We did not run them apart. The first pair's earlier build had a starved host, wh
 | nodes' µs | 293; 291; 289 | 277; 286; 288 |
 
 **So both goals for serial time are missed.** Judging alone is over the targets of 1.5 and 0.8 µs.
-The next thing to try is a round that grows to 8 ms while over 64,000 entries come in a second, which by our estimate would leave 3.4 and 1.75 µs. It is one case in `rootInterval`, and passed the simulator. We did not time it, and so did not keep it.
+The next thing to try is a round that grows to 8 ms while over 64,000 entries come in a second. It is one case in `rootInterval`, and passed the simulator. In one pair of short runs on 16 Zen 5 threads, serial time went from 4.67 to 4.29 µs for single writes (five voters), and from 2.02 to 1.92 in batches (seven). The CPU fell by 6 and 7%. One pair is too little to go by, so it is not kept.
 
 ## The processors at the peak
 
