@@ -346,13 +346,14 @@ var nodeBugs = []plantedBug{
 	{"synced-before-counter", []edit{
 		{"internal/node/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
 	}},
-	{"settled-by-later-term", []edit{
-		{"internal/node/intake/desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm >= at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"},
-	}},
 }
 
 // packageBugs are caught by the tests of the package that holds them.
 var packageBugs = []plantedBug{
+	// On real nodes, the review of refusals hides this one.
+	{"settled-by-later-term", []edit{
+		{"internal/node/intake/desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm >= at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"},
+	}},
 	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if mayBeSaved {", "} else if false {"}}},
 	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: protocol.RuleNoHistory`, `protocol.Refused, Rule: protocol.RuleNoHistory`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
@@ -398,25 +399,32 @@ func overlay(t *testing.T, edits []edit) string {
 }
 
 // TestPlantedBugsAreCaught checks by default only that each edit still fits the source. With -planted
-// it runs the scripts and -seeds seeds against each.
+// it runs the scripts and -seeds seeds against each, the quickest first.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	expectCaught(t, plantedBugs, "-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+	expectCaught(t, plantedBugs, []string{"-short", "-skip", "Planted", "."}, withSeeds("^Test(Seeds|InRegions)$"), withSeeds("."))
+}
+
+func withSeeds(tests string) []string {
+	return []string{"-run", tests, "-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds)}
 }
 
 func TestPlantedTrustBugsAreCaught(t *testing.T) {
-	expectCaught(t, trustBugs, "-run", "FaultyVoter|Liar|Claimed", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+	expectCaught(t, trustBugs, withSeeds("FaultyVoter|Liar|Claimed"))
 }
 
 // An edit here must follow its code when that is rebuilt. The tests that catch it need not.
-func TestPlantedNodeBugsAreCaught(t *testing.T) { expectCaught(t, nodeBugs, "../localnet/safety") }
+func TestPlantedNodeBugsAreCaught(t *testing.T) {
+	expectCaught(t, nodeBugs, []string{"-run", ".", "../localnet/safety"})
+}
 
 func TestPlantedPackageBugsAreCaught(t *testing.T) {
 	for _, bug := range packageBugs {
-		expectCaught(t, []plantedBug{bug}, filepath.Join("..", "..", "..", filepath.Dir(bug.edits[0].file)))
+		expectCaught(t, []plantedBug{bug}, []string{"-run", ".", filepath.Join("..", "..", "..", filepath.Dir(bug.edits[0].file))})
 	}
 }
 
-func expectCaught(t *testing.T, bugs []plantedBug, tests ...string) {
+// expectCaught gives each of runs to go test in turn, until a test fails.
+func expectCaught(t *testing.T, bugs []plantedBug, runs ...[]string) {
 	failedTest, failedSeed := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`), regexp.MustCompile(`seed \d+: [a-z-]+`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
@@ -424,9 +432,13 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests ...string) {
 			if !*plant {
 				return
 			}
-			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-count=1"}, tests...)...)
-			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+index) // it reaches the nodes' build too
-			output, _ := command.CombinedOutput()                                                  // it should fail
+			var output []byte
+			for i := 0; i < len(runs) && !failedTest.Match(output); i++ {
+				command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-count=1", "-failfast", "-timeout=1h"}, runs[i]...)...)
+				// The overlay reaches the nodes' build too. Each run's flags alone say how thorough it is.
+				command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+index, "TIDEWATER_TEST_ALL=")
+				output, _ = command.CombinedOutput() // it should fail
+			}
 			var catchers []string
 			for _, match := range failedTest.FindAllSubmatch(output, -1) {
 				catchers = append(catchers, string(match[1]))
