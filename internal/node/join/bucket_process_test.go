@@ -101,8 +101,11 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.awaitSafe("n1")
 	c.must(c.Stop("n1"))
 	c.checkHolds("n4")
-	if _, body := c.get("n4", "/metrics"); !strings.Contains(body, "tidewater_bucket_written_bytes_total 6\n") { // its owner's name
-		t.Error("the new node has uploaded packs")
+	// The 6 bytes are its owner's name, which it writes at its first look at the bucket after the vote.
+	_, body := c.get("n4", "/metrics")
+	_, written, _ := strings.Cut(body, "\ntidewater_bucket_written_bytes_total ")
+	if written, _, _ = strings.Cut(written, "\n"); written != "0" && written != "6" {
+		t.Errorf("the new node has uploaded packs: %q bytes", written)
 	}
 
 	t.Log("with every state and all other buckets lost, the nodes replay from the last bucket")
