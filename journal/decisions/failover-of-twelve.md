@@ -93,3 +93,28 @@ Two more runs there had a host so starved that writes waited 6 to 11 s between t
 
 **A paused leader on one site** had cost 448 to 935 ms on a busy host. On cores of its own it cost 366 to 454 ms in six runs, of which the election took 260 to 305.
 On the starved host, four runs had 372 to 526 ms and two had 3.2 and 4.6 s, though those elections too ended within 350 ms. So we put the long waits down to a backlog that such a host drains slowly, and not to the election.
+
+## Changes that are not in 0.4.0
+
+These missed the release. The runs had 12 voters at 25,000 writes/s in batches of up to 16, with 0.1% loss, on 16 cores of a crowded machine and with files in memory.
+Two runs before and two after met all six faults. Times are the worst waits of saved writes, in seconds. The changes were timed only together, unless a row says otherwise.
+
+| fault | before | after |
+|---|---|---|
+| killed | 0.57, 0.54 | 0.43, 0.44 |
+| silent | 0.88, 0.80 | 0.77, 0.79 |
+| region cut off, its own clients | 1.31, 1.96 | 1.41, 1.46 |
+| killed as two retire | 1.11, 0.80 | 0.81, 0.87 |
+| silent as two retire | 1.97, 1.21 | 0.96, 0.98 |
+| region cut off as two retire, its own clients | 1.54, 1.33 | 1.76, 1.40 |
+
+| change | why, and what came of it |
+|---|---|
+| A link begins with parity. | A new leader's stream to a region stood still for about 250 ms. We infer a first lost packet on a link that had been idle, and so had no parity. With this change, three cases of `internal/lab/lines` fail. |
+| A voter's first window is what its link carries in a round trip. | The trace showed the backlog held at the first 1 MiB for a round trip. |
+| A client leaves a region that is cut off during the election. | Its writes left after 0.47 s, but **the worst wait stayed.** About 110 KB then waited on one cold TCP connection. |
+| Those writes wait for more connections. | No gain. Dropped. |
+| A client leaves a deposed leader, and no campaign gives way to a proved liar. | In `dishonest` with 4 voters, clients stayed 0.8 s with the liar, and voters waited for a rival that they would not elect. The worst wait went from 2.44 to 2.96, 2.50, 2.24 and 1.95 s as the rules grew. That is one run each. |
+| An idle leader dates a root entry every 5 minutes. | The story of `slow-clocks-and-old-log` passes, and no check of dates is weaker. The first entry after a long outage is not covered. |
+| A pacer forgets quick packets from before a cut. | Of 27 stories of a wide moment, 3 still cost an election. None did once a follower's pass also lapsed when its leader was prompt again. |
+| A trial demands at least 64 KiB, not 128. | The story of `narrow-leader-little-wider` passes. With 50 KB/s against 80 a write still waits 2.86 s, so the issue stays, and needs a test of that case. |
