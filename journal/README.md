@@ -195,6 +195,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent record of 0.4.0](checks/check-of-0.4.0.md) | The promises, and every run in which clients' calls were recorded and judged while nodes failed. |
 | [A second record of 0.4.0](checks/record-after-the-outbox.md) | The same check after the work on speed, with the order of writes, detours and changes of members. |
 | [A third record of 0.4.0](checks/record-with-datagrams.md) | The same check with 12 voters, datagrams, enlistments, offers, approvals and older clients. |
+| [The last record of 0.4.0](checks/record-of-0.4.0.md) | The same check on the final code, with fences, relays, a rush and an upgrade. |
 | [A first reading](checks/a-first-reading.md) | What a model that was new to the project understood of a write's path, where it was wrong, and what was hard to find for three small changes. |
 | [The new storage, tested by an operator](checks/storage-tested.md) | Attempts to break packs, labels and `node vouch` on real processes, and the two halts that they found. |
 | [Checked reads, tried with a lying node](checks/checked-reads-tested.md) | What a patched node and a forging leader could still make a member believe, and how long honest reads wait between regions. |

@@ -266,11 +266,11 @@ It then passed that seed, two rounds with 12 voters at 500 writes/s, and three r
 
 ## The last changes before the release
 
-A sixth model, which wrote none of them, read every change to a fault test from 41d0420e to 5186044a. The verdicts rest on reading unless they name a run.
+A sixth model, which wrote none of them, read every change to a fault test from 41d0420e to 22a1e662. The verdicts rest on reading unless they name a run.
 
 | change | verdict | evidence |
 |---|---|---|
-| `turncoat`, 25568760 | Stricter | It keeps every fault and every check, and adds one. Two of its steps change places, so the voters behind get their chance first. The new check is left out without a word if one of them does not answer. |
+| `turncoat`, 25568760 | Stricter | It keeps every fault and every check, and adds one. Two of its steps change places, so the voters behind get their chance first. The new check is left out without a word if one of them does not answer. It was run again, and passed as it is, and failed with both rules of elections taken out. |
 | The wait for a base before the first bundle is spoiled, e9fb71b8 | As strict | It adds a wait and 1,200 writes, all before the fault. They only make sure that no node still has the bundle in memory, and the tests demand the same afterwards. |
 | Two lanes under the race detector, 0e087a4d | As strict | One lane runs a pattern and the other skips it. With a small test of the same shape, each subtest ran exactly once. Limits, loads and seeds are the same, on half the cores. |
 | Shorter plain runs: 7be0bc63, abc75522, 7f9c1b63 | As strict in CI | `TIDEWATER_TEST_ALL` overrides each new skip. A plain `go test` loses `blackout`, `turncoat` and the test of a longer route. |
@@ -278,6 +278,9 @@ A sixth model, which wrote none of them, read every change to a fault test from 
 | The patterns of planted bugs, in those and in d329581a and fd1fa28c | As strict | Each plants the same bug in the renamed code. The planted bugs were not played again. |
 | New stories of a laggard and of relays: 7391f6fd, c13ebee8, 7bd519d5 | Stricter | They only add cases. The story of a tardy relay had its pauses changed after its first draft failed. Its author found 1.04 crossings in that draft both with and without the new rule, and kept the limit of 1. |
 | `TestLeadersNeighboursShareOneCopy`, 7bd519d5 | **Narrower** | Both limits are the same, but it now runs in a surge, since the leader otherwise sends each neighbour a copy on purpose. A new story demands that. Nothing showed that they share again after a crowded link, so the reader added a story with the old load and limit on copies. It fails without that rule. **No test covers the other sign of a full line, that all neighbours answer late.** |
+| Planted bugs meet the quickest tests first, 86e0e37b | As strict, but for one bug | The last stage is still the whole run. `settled-by-later-term` must now be caught by its package's tests, and no longer on real nodes, where another defence hides it. |
+| A slow leader, d311116e; a fence's expiry, 3e6a6fee | Stricter | They only add cases. |
+| A node that takes over a bucket may have written 0 or 6 bytes, 22a1e662 | As strict about packs | Any pack is larger, and a missing figure fails. The test no longer shows that the node writes its owner's name there. |
 
 Ten scripts that showed bugs of 0.3.0 could no longer set their cases up, and were adapted. They are not part of this repository.
 
