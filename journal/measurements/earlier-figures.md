@@ -1,7 +1,7 @@
 # Earlier figures
 
 This was docs/performance.md until 0.2.0. Its figures are of 0.1.0 and of the builds before and around it, with Pebble as the store and with previews.
-[Today's page](../../docs/performance.md) has the current ones.
+[Today's page](../../docs/performance.md) has the current ones, and [the last section](#the-figures-of-020) has those of 0.2.0.
 
 At 25,000 writes a second, 99% of verified receipts arrive within 9.5 ms. etcd, with no TLS, signatures or receipts,
 takes 50 ms. Several other targets are missed, and are marked so. [Measuring](../../docs/bench.md) gives the method.
@@ -159,3 +159,144 @@ Three alternating runs of 30 s at 25,000/s, at 8f6a48a. The set before it gave a
 | p99, ms | 12.07, 11.18, 11.29 | 10.94, 9.58, 9.97 |
 | worst wait, ms | 35.8, 26.8, 33.7 | 23.7, 22.7, 22.4 |
 | CPU of all nodes, µs a write | 363, 356, 360 | 323, 308, 312 |
+
+## The figures of 0.2.0
+
+These are from the last few builds of 0.2.0, which the linked entries name. 0.1.0 is `89f8e56`.
+Waits are in ms unless marked. A figure is the median and (range) of three runs, unless its section says otherwise. No answer was wrong in any run.
+
+### Seven voters on one machine
+
+The machine is virtual, with 32 threads of AMD EPYC (Zen 3), 125 GiB, ext4 and Go 1.26. Seven voters and the load generator share it, and its disk.
+The releases take turns, each with default settings, a fresh network and its own generator. The host had other tenants, and was busy in each release's slowest run.
+
+```sh
+CGO_ENABLED=0 go build ./cmd/tidewater
+./tidewater up --dir net --nodes 7
+```
+
+#### At the peak
+
+`tidewater bench --dir net --rate 25000 --duration 60s`
+
+| | 0.2.0 | 0.1.0 | target | |
+|---|---|---|---|---|
+| p50 | 4.5 (4.2–5.5) | 4.1 (4.1–4.6) | | |
+| p99 | **9.8** (9.0–17.3) | 8.5 (8.4–13.0) | no worse than 0.1.0 | **missed** |
+| p99.9 | 14 (13–38) | 12 (12–22) | | |
+| worst wait | 32 (26–54) | 33 (23–37) | | |
+| CPU of all nodes, µs a write | 302 (294–309) | 418 (415–462) | 280 | **missed** |
+| memory of the largest node at the end, MiB | 608 (605–634) | 704 (691–709) | 2 GB | met |
+
+A wait counts from when the write was due. The generator's own lateness is part of it: at the p99 that is 2.5 ms for 0.2.0, whose pacers also sign and send, and 1.1 for 0.1.0.
+
+#### A lone write, and a leader that fails
+
+`go -C compare run . --only tidewater --rows idle,kill,pause`. The row `idle` offers 63 writes a second, and the others 25,000. The last two rows are from an earlier build, `905f9ce`.
+
+| row | | 0.2.0 | 0.1.0 | target | |
+|---|---|---|---|---|---|
+| `idle` | p50 | 2.4 (2.2–2.5) | 2.9 (2.7–6.5) | see the roofline | |
+| | a node's mean share of a core, % | 7.6 (7.6–7.9) | 11.0 (10.8–17.6) | 8 | met |
+| `kill` | worst wait when the leader is killed | **25** (25–25) | 83 (68–89) | 150 | met |
+| `pause` | worst wait when it is stopped with SIGSTOP | **401** (401–402) | 622 (619–634) | 1,000 | met |
+
+The [fault suite](../../docs/promises.md) gives the worst waits while nodes fail and change in other ways.
+
+#### Higher rates, beside etcd
+
+`tidewater bench --dir net --duration 60s`, with the flags shown. A rate counts if its p99 stays under 100 ms.
+etcd 3.7.5 has seven members, and no TLS, signatures or receipts. Its figure is the most that it took in 5 s, with no limit on its p99 ([method](../../docs/bench.md#beside-etcd)).
+
+| flags | p99 | etcd, a second | times etcd's | target | |
+|---|---|---|---|---|---|
+| `--rate 95000` | 39 (30–**134**) | 40,500 (32,900–42,700) | 2.3, in two runs of three | 4 | **missed** |
+| `--rate 190000 --batch 64` | 39 (37–40) | 76,600 (57,400–79,400) | 2.5 | 4 | **missed** |
+| `--rate 320000 --reads` | 49, in one run | 99,400 (96,400–102,400) | 3.2 | 2 | met |
+
+105,000 single writes held in one run of two. 220,000 in batches did not hold.
+
+#### Against the roofline
+
+Each ratio is a figure over the [best known](../../docs/roofline.md) of `go run ./cmd/tidewater-roofline --dir .`. The first two rows have [runs of their own](../decisions/round-traced.md),
+with the roofline taken just before each. The others are rough, since it ran on another machine of the same kind.
+
+| | best known | 0.2.0 | target | |
+|---|---|---|---|---|
+| p99 at the peak | 3.0 (2.8–3.4) | 3.2 × (3.0–4.5) | 1.5 × | **missed** |
+| CPU of all nodes, µs a write | 200 (198–235) | 1.3–1.5 × | 1.0 × | **missed** |
+| a lone write's p50 | 1.7 | 1.3–1.5 × | 1.2 × | **missed** |
+| single writes a second | 217,000 | 0.44 × | 0.6 × | **missed** |
+| writes a second, 64 to a signature | 932,000 | 0.20 × | 0.4 × | **missed** |
+
+#### The gateway, a flood and many connections
+
+These are short runs, of 8 to 25 s, at 25,000 writes a second.
+
+| | | target | |
+|---|---|---|---|
+| p99 through [a gateway](../../docs/bench.md#the-gateway), over the SDK's | 1.25 (1.15–1.32) | 1.3 | met in two runs of three |
+| p99 with `--connections 5000`, in one run | 10.1 | as over 64 | met |
+| the others' p99 beside `--flood 300000`, in two runs | 17, 22 | 3 × that without it | met |
+| a node's memory beside that flood, MiB | 964 | 1.2 × the 519–528 without it | **missed** |
+
+### Three regions on separate machines
+
+Seven voters (3, 2 and 2) or thirteen (5, 4 and 4) are in regions A, B and C, which are 80 (A–B), 160 (A–C) and 180 ms (B–C) apart. Each region has a `tidewater bench`.
+Together they offer 25,000 writes/s, in packets of 1,500 bytes. The machines are virtual, with 6 or 8 cores. They were slow and uneven, and tunnel their packets with their own cores.
+
+#### With no fault
+
+Three numbers are the p99 for clients in A, B and C. The floor is one round trip to a majority: 80, 80 and 160 ms. The first row has runs of 60 s, and the others of about 20 s.
+Thirteen voters shared eight or nine machines. [The journal](../decisions/between-regions.md#every-row) has every run, also the worse ones in which a relay's machine was starved.
+
+| links | voters | 0.2.0 | 0.1.0 |
+|---|---|---|---|
+| clean | 7 | 98, 107, 186 (97–100, 105–108, 183–186) | 114, 145, 244 |
+| | 13 | 112, 122, 209 | |
+| 0.1% loss | 7 | 104, 112, 188 | did not finish |
+| | 13 | 106, 120, 206, in one run | |
+| 1% loss | 7 | 101–102, 106–108, 195–204, in two runs | |
+| | 13 | 112, 124, 255, in one run | |
+| 100 Mbit/s between regions | 13 | 142, 117, 212 | |
+
+- A bare echo beside the first row had a p99 of 84, 84 and 164. The target is within 5 ms of it, and is **missed**. So are the looser ones, of 25 ms over the floor with up to
+  0.1% loss, and of 40 ms at 100 Mbit/s.
+- With 1% loss the worst wait was 291 ms, and while a node joined at 100 Mbit/s 1.6 s. Both meet the bound of 2 s.
+- The leader sends about 130 Mbit/s in all, with 7 voters or 13, for a target of 300. With 7, 0.1.0 sent 305.
+- Twenty-five voters in five regions held the peak, with a worst wait of 509 ms.
+
+#### While nodes fail
+
+Each figure is a run's worst wait in seconds, on a ledger of about 240,000 entries. 0.1.0 ran once, with 7 voters. [The journal](failures-measured.md) has the method.
+
+| fault | clients | 7 voters | 13 voters | 0.1.0 | target | |
+|---|---|---|---|---|---|---|
+| the leader is killed | spread | 0.50 (0.43–0.51) | 0.40 (0.39–0.41) | 1.59 | 0.6 | met |
+| | all in C | 0.45 (0.37–0.57) | 0.39 (0.39–0.46) | | 0.6 | met |
+| it goes silent | spread | 0.87 (0.86–0.93) | 0.88 (0.77–0.90) | 2.46 | 0.9 | met in five runs of six |
+| | all in C | 0.72 (0.67–0.77) | 0.75 (0.72–0.77) | | 0.9 | met |
+| its region is cut off | spread | 1.53 (1.51–1.55) | 1.54 (1.49–1.59) | 2.87 | 1.2 | **missed** |
+| | all in C | 1.04 (1.00–1.11) | 1.10 (1.08–1.14) | | 1.2 | met |
+| any of these, while 3 of 7 retire | spread | 1.03–1.45 | | | as above | **missed** |
+| all nodes are killed for 4 s | spread | 1.91 (1.77–1.99) | 1.96 (1.96–2.23) | | 2 | met in five runs of six |
+| for 8 s | spread | 2.48 (2.25–2.54) | 2.65 (2.63–2.87) | 5.85 | 2 | **missed** |
+
+A blackout's wait counts from when a majority's ports are open. The leader's processors are [the limit](../decisions/drain.md) there.
+The fault suite's traffic is harder, and [its waits](../../docs/promises.md#where-the-bound-breaks) are longer.
+
+### An old ledger
+
+Three voters each have an 8-core machine and a disk. The ledger has 100 million entries and 30 million live bills, and the store holds the filters of 720 million keys.
+[The journal](a-disk-each.md) has every run, and [sizing](../../docs/sizing.md) what follows from them.
+
+| | | target | |
+|---|---|---|---|
+| 25,000 writes/s for 30 minutes, in one run | held | | met |
+| each minute's p99 | 25–54, against a fresh ledger's 22 | within 5 ms | **missed** |
+| reads; bytes written, for each write | 0.83; 615 | 0.95; 700 | met |
+| most memory, MB | 2,020 in that run; 1,790 in short runs of a later build | 2,000 | not shown |
+| CPU over a fresh ledger's, µs a write | 21–23 | 15 | **missed** |
+| ready after a kill, s | 1.2–3.8; once 10.7, on a starved host | 2 | **missed** |
+| a new write after a pause of all nodes for 8 s, s | 1.7–2.6 | 2 | **missed** |
+| the others' p99 in the worst second of a join | 59, against 30 | 1.5 × | **missed** |
