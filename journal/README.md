@@ -225,10 +225,11 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 |---|---|
 | [Three regions on separate machines](measurements/regions-measured.md) | The setting of the runs between regions, and every run. |
 | [One link over strands](measurements/one-link-over-strands.md) | How long messages waited on a lossy link between two machines, with no UDP. |
-| [Twelve voters on one machine](measurements/twelve-on-one-machine.md) | The peak, the top rate, a lone write and a failed leader, beside 0.3.0. |
+| [The figures of 0.4.0](measurements/release-0.4.0.md) | The release at the peak and above, a lone write and a failed leader, beside 0.3.0 and the baseline. |
+| [Twelve voters on one machine](measurements/twelve-on-one-machine.md) | Builds on the way to 0.4.0: the peak, the top rate, a lone write and a failed leader, beside 0.3.0. |
 | [Twelve voters on separate machines](measurements/twelve-machines.md) | The top rate and the wait between regions, beside 0.3.0. |
 | [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
 | [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
 | [An old ledger, with a disk for each node](measurements/a-disk-each.md) | The second, which held the peak for thirty minutes. |
 | [A node joins a ledger of 400 GB](measurements/a-ledger-of-400-gb.md) | Twelve voters at the peak, with the history in a bucket that spans machines. |
-| [Earlier figures](measurements/earlier-figures.md) | The figures of 0.1.0 and the builds around it, and further runs of 0.3.0. |
+| [Earlier figures](measurements/earlier-figures.md) | The figures of 0.1.0 and the builds around it, those of 0.2.0, further runs of 0.3.0, and some of builds on the way to 0.4.0. |

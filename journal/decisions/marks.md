@@ -103,4 +103,4 @@ The liar does only what I thought of. Someone who read the code against the rule
 
 With 12 voters on one machine at 25,000 writes/s, in three alternating runs, the p99 is 14.5 ms beside 14.4 under 0.3.0, and the nodes' CPU 546 µs a write beside 545. The worst wait is 84 ms beside 80 when the leader is killed,
 and 481 beside 477 when it is stopped. All are within the spread of the runs, except for one kill that took 185 ms on a busy host. These figures include packs and checked reads.
-The benchmark's linearizable reads fell from 386,000 to 175,000 a second, which we put down to [checked reads](checked-reads.md) without a separate run. [The manual](../../docs/performance.md#twelve-voters-on-one-machine) has the ranges.
+The benchmark's linearizable reads fell from 386,000 to 175,000 a second, which we put down to [checked reads](checked-reads.md) without a separate run.

@@ -1,7 +1,7 @@
 # Earlier figures
 
 This was docs/performance.md until 0.2.0. Its figures are of 0.1.0 and of the builds before and around it, with Pebble as the store and with previews.
-[Today's page](../../docs/performance.md) has the current ones, and [the last section](#the-figures-of-020) has those of 0.2.0.
+[Today's page](../../docs/performance.md) has the current ones, and the last sections have [those of 0.2.0](#the-figures-of-020) and of [builds on the way to 0.4.0](#builds-on-the-way-to-040).
 
 At 25,000 writes a second, 99% of verified receipts arrive within 9.5 ms. etcd, with no TLS, signatures or receipts,
 takes 50 ms. Several other targets are missed, and are marked so. [Measuring](../../docs/bench.md) gives the method.
@@ -300,3 +300,51 @@ Three voters each have an 8-core machine and a disk. The ledger has 100 million 
 | ready after a kill, s | 1.2–3.8; once 10.7, on a starved host | 2 | **missed** |
 | a new write after a pause of all nodes for 8 s, s | 1.7–2.6 | 2 | **missed** |
 | the others' p99 in the worst second of a join | 59, against 30 | 1.5 × | **missed** |
+
+## Builds on the way to 0.4.0
+
+Twelve voters shared a virtual machine of 32 threads (Zen 3). The top rate and the serial time are of `1c580d77`, and [another entry](twelve-on-one-machine.md) has every run of them.
+Times are in ms unless marked, as the median and (range) of three runs.
+
+### The top rate
+
+A rate is held if it lasts 60 s with a p99 under 100 ms. Each rate ran once, with `--batch 64 --live 300000 --duration 60s`, so the limits are only roughly known.
+
+| | writes a second that held, and their p99 | that did not | that did not, on a starved host |
+|---|---|---|---|
+| the new build | **153,000**: 39 | | 168,000: 506; 180,000: 243 |
+| 0.3.0 | 90,000: 73 | 106,000: 153 | 125,000: writes timed out |
+
+The rates that held differ by a factor of 1.7. That meets the least gain of 1.5, unless 0.3.0 can hold over 102,000. The target of 2.5 is **missed**.
+
+The leader's *serial time* is that of the work which only one core at a time can do. Here it is the rise of `tidewater_ordered_seconds_total` for each committed entry. 0.3.0 lacks that metric.
+It counts time by the clock, so on this full machine it includes waits for a core. [A profile](../decisions/budget-of-a-write.md) gave 1.8 µs of CPU in a batch, which also misses both goals.
+
+| serial time, µs a write | the new build | least gain | target |
+|---|---|---|---|
+| signed alone, at 60,000 a second for 6 s | 9.2 (9.1–9.9) | 2.6, **missed** | 1.5, **missed** |
+| in batches of 64, at the three rates above | 3.6 (3.3–4.1) | 1.3, **missed** | 0.8, **missed** |
+
+### The other interfaces
+
+Twelve voters run on the same kind of machine, and `tidewater generate --bills 250000 --events 750000` fills their ledger. The releases take turns, each with a new network.
+A time is that of the whole command, from its start to its exit. The commands that take under 0.1 s are repeated 10 or 20 times in each run, which gives their mean. The last two rows are runs of 3 s of `tidewater bench`.
+The host was short of processors in two of the three runs of 0.3.0, so compare with the low end of its range too. [The journal](../decisions/other-interfaces.md) has every run.
+
+| | the new build, at `797e7fd9` | 0.3.0 | target: no slower |
+|---|---|---|---|
+| `record put` | 46 (44–47) | 49 (40–74) | within its range |
+| `record get` | 44 (42–48) | 40 (40–43) | **missed** |
+| `status` | 63 (61–66) | 52 (46–53) | **missed** |
+| `receipt` | 54 (52–60) | 56 (43–79) | within its range |
+| `verify` | 25 (24–27) | 29 (28–52) | met |
+| `list --limit 1000` | 51 (47–54) | 75 (69–85) | met |
+| the same as a [checked read](../../docs/sdk.md#checked-reads) | 46 (43–52) | 53 (44–59) | within its range |
+| a member's `feed` | 2,111 (2,058–2,319) | 7,298 (5,905–7,785) | met |
+| the same as a checked read | 3,906 (3,802–4,188) | 7,031 (6,032–7,149) | met |
+| `feed --all` | 3,003 (2,895–3,052) | 14,064 (12,841–14,788) | met |
+| `export` | 3,140 (3,040–4,133) | 3,315 (1,429–4,620) | within its range |
+| `audit` | 1,470 (1,435–1,513) | 2,062 (1,911–2,183) | met |
+| `bill issue --from`, with 20,000 bills and their receipts | 5,997 (5,629–11,525) | 12,824 (4,798–14,614) | within its range |
+| p99 of 100,000 linearizable reads a second | 16.6 (16.2–17.4) | 13.3 (11.6–14.1) | **missed** |
+| p99 of 25,000 writes a second through [a gateway](../../docs/bench.md#the-gateway) | 12.0 (12.0–12.2) | 17.2 (15.1–18.1) | met |

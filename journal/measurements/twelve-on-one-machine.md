@@ -1,6 +1,6 @@
 # Twelve voters on one machine, beside 0.3.0
 
-These are all the runs behind [the manual's section](../../docs/performance.md#twelve-voters-on-one-machine). No answer was wrong, and no write timed out unless its row says so.
+These runs are of builds on the way to 0.4.0. [The release's own](release-0.4.0.md) came later. No answer was wrong, and no write timed out unless its row says so.
 
 ## Method
 
