@@ -64,7 +64,9 @@ func (f Folder) List(_ context.Context, folder string) (objects []Object, err er
 		return nil, nil
 	}
 	for _, each := range found {
-		if info, err := os.Stat(f.path(folder + "/" + each.Name())); err == nil && info.Mode().IsRegular() {
+		if info, err := os.Stat(f.path(folder + "/" + each.Name())); err != nil {
+			objects = append(objects, Object{Name: each.Name()}) // It may be a link to a volume that is away. Its reader meets the failure.
+		} else if info.Mode().IsRegular() {
 			objects = append(objects, Object{each.Name(), info.Size()})
 		}
 	}

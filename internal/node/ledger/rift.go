@@ -31,11 +31,10 @@ type rift struct {
 	patched  bool
 }
 
-// findRift returns nil if the log's end is in doubt, or no certificate covers what is lost.
-func (l *Ledger) findRift(s *scan, b *base) *rift {
-	var runs []*log
+// runsAfter links the frames after a sequence number into as few chains as the damage allows.
+func (s *scan) runsAfter(sequence uint64) (runs []*log) {
 	for _, f := range s.frames {
-		if f.sequence <= l.log.tip.sequence {
+		if f.sequence <= sequence {
 			continue
 		}
 		if len(runs) == 0 || !runs[len(runs)-1].leadsTo(f) {
@@ -43,6 +42,12 @@ func (l *Ledger) findRift(s *scan, b *base) *rift {
 		}
 		runs[len(runs)-1].link(f)
 	}
+	return runs
+}
+
+// findRift returns nil if the log's end is in doubt, or no certificate covers what is lost.
+func (l *Ledger) findRift(s *scan, b *base) *rift {
+	runs := s.runsAfter(l.log.tip.sequence)
 	covered := func(run *log) bool {
 		c, first := run.tip.certificate, run.frames[0].first
 		return c != nil && c.Size >= max(first, l.Committed()) && c.Size <= run.tip.size && first <= l.Committed()+maxRiftEntries
