@@ -151,6 +151,25 @@ func TestADamagedRemotePackIsNeverServedNorReliedOn(t *testing.T) {
 	}
 }
 
+func TestTheEndOfADoubtInARemotePackOutlastsARestart(t *testing.T) {
+	d, b, objects := offloaded(t, 100)
+	o := objects[1]
+	sound := b.packs[o.Name]
+	delete(b.packs, o.Name)
+	d.reopenWith(b)
+	if _, err := d.Entry(o.Name.First); err == nil {
+		t.Fatal("it reads a pack that is gone")
+	}
+	if d.reopenWith(b); !d.HasSuspectPack(0) {
+		t.Fatal("a failed read casts no doubt")
+	}
+	b.packs[o.Name] = sound
+	must(t, d.Rely(o, func() bool { return false }, unpaced))
+	if d.reopenWith(b); d.HasSuspectPack(0) {
+		t.Fatal("the doubt is back, though the pack has been read whole")
+	}
+}
+
 // The forger can compute checksums, and copies the true hashes into the index.
 func TestAForgedRemotePackIsNeverServedNorReliedOn(t *testing.T) {
 	for name, forge := range map[string]func(b *pack.Bundle){

@@ -152,8 +152,11 @@ func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) erro
 	if err != nil {
 		return err
 	}
-	if old := a.remoteAt(span.First); old != nil && old.Object == o {
-		old.suspect.Store(false)
+	if old := a.remoteAt(span.First); old != nil && old.Object == o && old.suspect.Swap(false) {
+		a.remotes.changed.Store(true) // or the next opening would bring the suspicion back
+		if err := a.saveRemotes(); err != nil {
+			return err
+		}
 	}
 	if !may() || span.End > l.secured.Load() { // A start would not take up a pack past its base.
 		return nil
