@@ -40,17 +40,17 @@ func Vouch(dir string, subject Subject) (err error) {
 	} else if err != nil {
 		return err
 	}
-	stamp := data.Ledger.Stamp()
+	stamp, lender := data.Ledger.Stamp(), data.Lender()
 	if err := data.Close(); err != nil {
 		return err
 	} else if subject == ForVolumes {
 		return fmt.Errorf("node %s waits for no volume: just start it", n.home.Settings.Name)
 	}
-	return n.vouchBeside(stamp, subject)
+	return n.vouchBeside(stamp, lender, subject)
 }
 
-// vouchBeside takes the stamp of the node's disk.
-func (n *node) vouchBeside(stamp platform.Stamp, subject Subject) error {
+// vouchBeside takes the stamp of the node's disk, and the other node from which that disk comes, if any.
+func (n *node) vouchBeside(stamp platform.Stamp, lender string, subject Subject) error {
 	name := n.home.Settings.Name
 	if _, err := n.counter.Begin(); err != nil {
 		return err
@@ -59,9 +59,12 @@ func (n *node) vouchBeside(stamp platform.Stamp, subject Subject) error {
 		return fmt.Errorf("node %s trusts its data folder already: just start it", name)
 	}
 	var err error
-	if subject == ForCounter {
+	switch {
+	case subject == ForCounter:
 		err = n.counter.VouchForCounter()
-	} else {
+	case lender != "":
+		err = fmt.Errorf("the data folder comes from node %s, so it may lack writes that this node has signed", lender)
+	default:
 		err = n.counter.VouchForDisk(stamp)
 	}
 	if err != nil {

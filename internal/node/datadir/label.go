@@ -36,6 +36,7 @@ type label struct {
 	Part   string   `json:"part"`
 	// Opening counts how often the data folder has been opened while it had volumes. An old copy of a part has a lower number.
 	Opening uint64 `json:"opening"`
+	Lender  lender `json:"lender,omitzero"`
 }
 
 // sighting is what a folder has under the name of the label.
@@ -118,13 +119,13 @@ func refusal(err error) error {
 	return fmt.Errorf("%w; nothing in it has been changed, so see that the right volumes are mounted, and start the node again", err)
 }
 
-func (c Config) labelOf(part string, opening uint64) label {
-	return label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: opening}
+func (c Config) labelOf(part string, list volumeList) label {
+	return label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: list.Opening, Lender: list.lender}
 }
 
 // writeLabel gives a part its label, unless it has that already or its folder does not exist.
-func (c Config) writeLabel(part string, opening uint64) error {
-	dir, want := c.labelDir(part, part), c.labelOf(part, opening)
+func (c Config) writeLabel(part string, list volumeList) error {
+	dir, want := c.labelDir(part, part), c.labelOf(part, list)
 	if _, err := c.FS.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -154,7 +155,7 @@ func (d *Data) restoreLabels() (failed error) {
 		if part == statePart {
 			err = disk.MakeDir(c.FS, c.labelDir(part, part))
 		}
-		if err = errors.Join(err, c.writeLabel(part, d.volumes.Opening)); !errors.Is(err, disk.ErrRemoved) {
+		if err = errors.Join(err, c.writeLabel(part, d.volumes)); !errors.Is(err, disk.ErrRemoved) {
 			failed = errors.Join(failed, err)
 		}
 	}
@@ -166,9 +167,9 @@ func (d *Data) restoreLabels() (failed error) {
 // there is checked against the tree. It must not run beside Close.
 func (d *Data) KeepArchiveLabel() error {
 	c := d.Folder
-	dir, own := c.path(archivePart), c.labelOf(archivePart, d.volumes.Opening)
+	dir, own := c.path(archivePart), c.labelOf(archivePart, d.volumes)
 	if found, err := c.readLabel(dir); err != nil || !found.present || found.label == own || !d.guard.holds(dir) {
 		return err
 	}
-	return c.writeLabel(archivePart, own.Opening)
+	return c.writeLabel(archivePart, d.volumes)
 }

@@ -67,6 +67,7 @@ type volumeList struct {
 	Counter platform.Stamp `json:"counter"`
 
 	devices []string // the parts that release 0.3.0 found on other devices
+	lender  lender   // of the log; the labels store it
 }
 
 // listPath names the list's file. It lies beside the data folder, where it can be read while no part is mounted.
@@ -173,6 +174,9 @@ func (c Config) adopt(found survey) (list volumeList, err error) {
 	if err := c.nestState(); err != nil {
 		return list, err
 	}
+	if list.lender, err = c.findLender(found.labels); err != nil {
+		return list, err
+	}
 	list.Volumes, list.Opening = map[string]volumeKind{}, found.list.Opening
 	for _, part := range parts {
 		list.Opening = max(list.Opening, found.labels[part].Opening)
@@ -185,7 +189,7 @@ func (c Config) adopt(found survey) (list volumeList, err error) {
 		list.Opening++
 	}
 	for _, part := range slices.Backward(parts) { // A label in ledger/ so shows that the archive has had its own.
-		if err := c.writeLabel(part, list.Opening); err != nil {
+		if err := c.writeLabel(part, list); err != nil {
 			return list, err
 		}
 	}

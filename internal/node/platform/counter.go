@@ -25,6 +25,11 @@ func (s Stamp) Before(other Stamp) bool {
 	return s.Start < other.Start || s.Start == other.Start && s.Sync < other.Sync
 }
 
+// SameCounter tells whether one counter has handed out both stamps. The zero stamp is of no counter.
+func (s Stamp) SameCounter(other Stamp) bool {
+	return s.Start > 0 && other.Start > 0 && s.Start>>startBits == other.Start>>startBits
+}
+
 // startBits is the room for starts below the random part of a start number.
 const startBits = 20
 

@@ -194,3 +194,27 @@ func TestJoinersThatLoseTheirLogsResumeBesideALogThatHasAll(t *testing.T) {
 		t.Fatalf("the saved record reads as %+v (%v)", record, err)
 	}
 }
+
+func TestNobodyCanVouchForACopyOfAnotherNodesDisk(t *testing.T) {
+	r := startRig(t)
+	r.save(r.client("bank1"), "key", "earlier")
+	r.check(r.Stop("n3"))
+	r.save(r.client("bank1"), "key", "saved")
+	r.check(r.Kill("n1", "n2"))
+	r.removeCounter("n2")
+	r.replaceFolder(r.DataDir("n2"), r.DataDir("n3"))
+	r.vouch(1, "node n3", "n2", "disk")
+
+	r.check(r.Start("n2", "n3")) // A start gives the folder this node's label.
+	r.awaitCause("n2", "lost-counter")
+	r.check(r.Kill("n2", "n3"))
+	r.vouch(1, "node n3", "n2", "disk")
+	r.expectResumeOnlyWithTheThird([]string{"n2", "n3"})
+
+	t.Log("once the node has counted with the folder, that is its own")
+	r.check(r.Stop("n1"))
+	r.save(r.client("bank1"), "other", "saved")
+	r.check(r.Kill("n2"))
+	r.removeCounter("n2")
+	r.vouch(0, "Start it", "n2", "disk")
+}
