@@ -29,6 +29,7 @@ type history struct {
 	entries [][]byte
 	tree    merkle.Tree
 	links   []entry.Link
+	waited  entry.Time // added to every later entry's time
 }
 
 func found(seed uint64) *history {
@@ -58,7 +59,7 @@ func (h *history) add(e []byte) uint64 {
 	return h.tree.Size() - 1
 }
 
-func (h *history) now() entry.Time { return start + entry.Time(h.tree.Size()) }
+func (h *history) now() entry.Time { return start + h.waited + entry.Time(h.tree.Size()) }
 
 // write appends one request, of which the last refused writes make no entry, and returns its first position.
 func (h *history) write(member string, refused int, writes ...entry.Write) uint64 {

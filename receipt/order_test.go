@@ -91,7 +91,29 @@ func (s *story) recoveryScenarios() []scenario {
 	forged.Entries[0][len(forged.Entries[0])-40] ^= 1
 	slipped := must(receipt.ParseOrder(second.Marshal()))
 	slipped.Entries[0], slipped.Lineage.Links[0] = otherOrder.Entries[0], otherOrder.Lineage.Links[0]
+
+	// The old nodes go on from a backup, and stay below the size that the base has certified.
+	busy := s.fork(s.early.Size)
+	for busy.tree.Size() < 27 {
+		busy.note(fmt.Sprint("true", busy.tree.Size()))
+	}
+	busyOrder := busy.recover(busy.nextSet("n6", "n7", "n8"), owners, busy.commit(0, false, "n1", "n2", "n3"))
+	fromBackup := func(of *history, size uint64, wait entry.Time, notes int) []byte {
+		backup, last := of.fork(size), uint64(0)
+		backup.waited = wait
+		for i := range notes {
+			last = backup.note(fmt.Sprint("false", i))
+		}
+		return backup.receipt(last, backup.commit(0, false, "n1", "n2", "n3")).Marshal()
+	}
+	changed := s.fork(s.middle.Size)
+	changedOrder := changed.recover(changed.nextSet("n6", "n7", "n8"), owners, s.middle)
 	return []scenario{
+		{name: "from-backup-dated-after-order", reason: "void", order: busyOrder, receipt: fromBackup(busy, 17, 1000, 1)},
+		{name: "from-backup-of-earlier-set", reason: "void", order: changedOrder, receipt: fromBackup(changed, 2, 1000, 1)},
+		{name: "from-backup-in-other-subtree", reason: "void", order: busyOrder, receipt: fromBackup(busy, 22, 0, 1)},
+		{name: "from-backup-after-other-subtree", reason: "void", order: busyOrder, receipt: fromBackup(busy, 15, 0, 3)},
+		{name: "from-backup-that-only-an-anchor-exposes", order: busyOrder, receipt: fromBackup(busy, 17, 0, 1)},
 		{name: "after-recovery", order: order, receipt: first.Marshal()},
 		{name: "after-recovery-without-order", reason: "needs-order", receipt: first.Marshal()},
 		{name: "after-two-recoveries", order: second, receipt: h.receipt(later, again).Marshal()},

@@ -69,6 +69,11 @@ type Proved struct {
 	Signers    []entry.Voter
 	// KeptByOrder says that a recovery has kept the entry, and not the checkpoint. So no later checkpoint extends that.
 	KeptByOrder bool
+	// EndedBy is the first recovery order since the signers' time, or nil. Such signers cannot say what holds today.
+	EndedBy *entry.Order
+	// Standing is CannotTell if that order shows neither that its base holds the entry nor that it lacks it.
+	// Only a proof up to a checkpoint that stands can settle that.
+	Standing Standing
 }
 
 // Verify checks a receipt against a ledger's id alone.
@@ -88,13 +93,19 @@ func (t *Trust) Verify(r *Receipt) (*Proved, error) {
 		return nil, err
 	}
 	proved, err := own.prove(r)
-	if err != nil || endedBy == nil || endedBy.Base.Holds(r.Certificate.Size, r.Certificate.Root) {
+	if err != nil || endedBy == nil {
 		return proved, err
 	}
-	if !LeadsToEdge(r, endedBy.Base) {
+	checkpoint := standingUnder(endedBy, proved.Checkpoint, proved.Time)
+	inBase, differs := compareWithEdge(r, endedBy.Base)
+	if differs {
+		checkpoint = IsVoid
+	}
+	if proved.EndedBy = endedBy; inBase {
+		proved.KeptByOrder = checkpoint == IsVoid
+	} else if proved.Standing = checkpoint; checkpoint == IsVoid {
 		return nil, &Void{Order: endedBy, Checkpoint: proved.Checkpoint, Signers: proved.Signers, Entry: proved}
 	}
-	proved.KeptByOrder = true
 	return proved, nil
 }
 
@@ -106,7 +117,7 @@ func (t *Trust) prove(r *Receipt) (*Proved, error) {
 	if err := merkle.CheckInclusion(merkle.LeafHash(r.Entry), r.Position, c.Size, r.Path, c.Root); err != nil {
 		return nil, fmt.Errorf("the entry is not at position %d under the signed root: %w", r.Position, err)
 	}
-	p := &Proved{Ledger: t.id, Position: r.Position, Kind: entry.KindOf(r.Entry), Checkpoint: c.Checkpoint, Signers: t.signers(c)}
+	p := &Proved{Ledger: t.id, Position: r.Position, Kind: entry.KindOf(r.Entry), Checkpoint: c.Checkpoint, Signers: t.signers(c), Standing: Stands}
 	if err := p.read(r.Entry); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

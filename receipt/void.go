@@ -3,12 +3,10 @@ package receipt
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/merkle"
 )
 
 // ErrVoid means that something belongs to the history that a recovery order has given up.
@@ -62,7 +60,7 @@ func (t *Trust) branch(a *Anchor) (own *Trust, endedBy *entry.Order, err error) 
 	if own, err = t.Merge(a.Lineage); err != nil || a.Certificate == nil {
 		return own, nil, err
 	}
-	if o := own.orderAfter(a.Certificate.Set + setCount(a.Certificate) - 1); o != nil {
+	if o := own.EndedBy(a.Certificate.Checkpoint); o != nil {
 		return own.before(o), o, nil
 	}
 	return own, nil, nil
@@ -76,7 +74,7 @@ func (t *Trust) before(o *entry.Order) *Trust {
 	return &earlier
 }
 
-// WithAnchor checks that an anchor fits t's lineage, and that no recovery has given up its checkpoint. It returns the
+// WithAnchor checks that an anchor fits t's lineage, and that no order shows its checkpoint to be void. It returns the
 // trust that the two give together.
 func (t *Trust) WithAnchor(a *Anchor) (*Trust, error) {
 	own, endedBy, err := t.branch(a)
@@ -88,23 +86,8 @@ func (t *Trust) WithAnchor(a *Anchor) (*Trust, error) {
 		return nil, err
 	case endedBy == nil:
 		return own, nil
-	case !endedBy.Base.Holds(c.Size, c.Root):
+	case standingUnder(endedBy, c.Checkpoint, 0) == IsVoid:
 		return nil, &Void{Order: endedBy, Checkpoint: c.Checkpoint, Signers: own.signers(c)}
 	}
 	return t, nil
-}
-
-// LeadsToEdge tells whether a receipt's good path shows that a base holds its entry, whatever its certificate is worth.
-// If the receipt's tree has the whole subtree of the base's edge in which the entry lies, the path begins with the one to that subtree's root.
-func LeadsToEdge(r *Receipt, base entry.Base) bool {
-	first := uint64(0)
-	for _, root := range base.Edge {
-		height := bits.Len64(base.Size-first) - 1
-		end := first + 1<<height
-		if r.Position < end {
-			return end <= r.Certificate.Size && height <= len(r.Path) && merkle.CheckInclusion(merkle.LeafHash(r.Entry), r.Position-first, end-first, r.Path[:height], root) == nil
-		}
-		first = end
-	}
-	return false
 }

@@ -22,6 +22,8 @@ export interface Order {
   /** The base's last certified checkpoint, and each one after it. */
   checkpoints: Tree[];
   lineage: Uint8Array;
+  /** No entry of the base is dated later. */
+  time: number;
   set: NodeSet;
   electors: { name: string; key: Uint8Array }[];
   needs: number;
@@ -66,7 +68,7 @@ function readOrder(entry: Uint8Array): Order {
   const fits = checkpoints.length > 0 && edge.length === position.toString(2).replaceAll("0", "").length;
   demand(fits, "malformed", "its base has no checkpoint, or an edge that does not fit its size");
   const lineage = reader.bytes(32);
-  reader.uint(2n ** 63n - 2n); // time
+  const time = Number(reader.uint(2n ** 63n - 2n));
   const set = readSet(reader);
   const electors = reader.list(maxElectors, () => ({ name: reader.name(), key: reader.bytes(32) }));
   const needs = reader.integer(maxElectors);
@@ -85,6 +87,7 @@ function readOrder(entry: Uint8Array): Order {
     edge,
     checkpoints,
     lineage,
+    time,
     set,
     electors,
     needs,

@@ -10,7 +10,7 @@ import { checkOrder, orderShape } from "./order.js";
 import { hasEnded } from "./payload.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
-import { branch, holds, leadsToEdge, voidMessage } from "./void.js";
+import { branch, compareWithEdge, standingUnder, voidMessage, type Standing } from "./void.js";
 
 /** What to verify. All but the ledger id, the fingerprint and the freshness are the bytes of files. */
 export interface Inputs extends Freshness {
@@ -49,6 +49,10 @@ export interface Proved {
   anchor?: { size: number; joined: boolean };
   /** A recovery has kept the entry, and not its checkpoint. The order proves that, so the anchor plays no part. */
   keptByOrder: boolean;
+  /** There has been a recovery since the signers' time, so they cannot say what holds today. */
+  endedByOrder: boolean;
+  /** "cannot tell" if the order shows neither that its base holds the entry nor that it lacks it. */
+  standing: Standing;
 }
 
 const receiptFormat = "tidewater receipt v1";
@@ -108,7 +112,12 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
     within("the anchor", () => {
       const { own, endedBy } = branch(ledger, anchor, pinned);
       const sets = checkCertificate(ledger, own, anchor.certificate);
-      if (endedBy) demand(holds(endedBy, anchor.certificate), "void", voidMessage(endedBy, anchor.certificate, sets));
+      if (endedBy)
+        demand(
+          standingUnder(endedBy, anchor.certificate) !== "void",
+          "void",
+          voidMessage(endedBy, anchor.certificate, sets),
+        );
       else pinned = own;
     });
   }
@@ -121,11 +130,14 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       return sets;
     });
     const entry = within("the entry", () => readEntry(receipt.entry));
-    const keptByOrder = endedBy !== undefined && !holds(endedBy, certificate);
-    if (keptByOrder) {
-      within("the receipt", () =>
-        demand(leadsToEdge(receipt, endedBy), "void", voidMessage(endedBy, certificate, sets)),
-      );
+    let standing: Standing = "stands";
+    let keptByOrder = false;
+    if (endedBy) {
+      const { leads, differs } = compareWithEdge(receipt, endedBy);
+      const checkpoint = differs ? "void" : standingUnder(endedBy, certificate, "time" in entry ? entry.time : 0);
+      if (leads) keptByOrder = checkpoint === "void";
+      else standing = checkpoint;
+      within("the receipt", () => demand(standing !== "void", "void", voidMessage(endedBy, certificate, sets)));
     }
     const anchored = anchor && !keptByOrder ? compareWithAnchor(certificate, anchor.certificate, proof) : undefined;
     if (!endedBy) pinned = own; // so that the next receipt's links need no second check
@@ -141,6 +153,8 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       insideRequest: false,
       anchor: anchored,
       keptByOrder,
+      endedByOrder: endedBy !== undefined,
+      standing,
     };
   };
 }

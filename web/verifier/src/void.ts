@@ -23,16 +23,26 @@ export function branch(
     if (endedBy && !link.order) return { own: checkLineage(ledger, lineage, before(pinned, endedBy)), endedBy };
   }
   const own = checkLineage(ledger, lineage, pinned);
-  const endedBy = own.links[certificate.set + (certificate.joint ? 1 : 0)]?.installed;
+  const endedBy = own.links
+    .slice(certificate.set + (certificate.joint ? 1 : 0))
+    .find((link) => link.installed)?.installed;
   return { own: endedBy ? before(own, endedBy) : own, endedBy };
 }
 
-/** Reports whether a certified checkpoint is part of an order's base. */
-export const holds = ({ checkpoints }: Order, { size, root }: Tree): boolean =>
-  size < checkpoints[0]!.size || checkpoints.some((each) => each.size === size && equalBytes(each.root, root));
+/** Whether something is of the present history. A recovery gives positions out anew, so a size alone never tells. */
+export type Standing = "stands" | "void" | "cannot tell";
 
-/** Reports whether a receipt's good path passes through the edge of an order's base, which then holds its entry. */
-export function leadsToEdge(
+/** What the order that has ended a checkpoint's era shows of it. `dated` is the time of any entry under it. */
+export function standingUnder(order: Order, { size, root }: Tree, dated = 0): Standing {
+  if (order.checkpoints.some((each) => each.size === size && equalBytes(each.root, root))) return "stands";
+  return size >= order.checkpoints[0]!.size || dated > order.time ? "void" : "cannot tell";
+}
+
+/**
+ * Compares a receipt's good path with the edge of an order's base. If it `leads` to the edge, the base holds the entry.
+ * If it `differs`, the receipt's tree is no part of the base.
+ */
+export function compareWithEdge(
   {
     entry,
     position,
@@ -40,23 +50,26 @@ export function leadsToEdge(
     certificate,
   }: { entry: Uint8Array; position: number; path: Uint8Array[]; certificate: Tree },
   order: Order,
-): boolean {
+): { leads: boolean; differs: boolean } {
   let first = 0;
-  for (const root of order.edge) {
+  let differs = false;
+  for (const [i, root] of order.edge.entries()) {
     const height = (order.position - first).toString(2).length - 1;
     const size = 2 ** height;
     if (position < first + size) {
+      if (first + size > certificate.size) return { leads: false, differs };
       try {
         checkPath(entry, position - first, path.slice(0, height), { size, root });
-        return first + size <= certificate.size;
+        return { leads: true, differs };
       } catch (error) {
-        if (error instanceof Invalid) return false;
+        if (error instanceof Invalid) break;
         throw error;
       }
     }
+    differs ||= certificate.size <= order.position && !equalBytes(path.at(-1 - i)!, root);
     first += size;
   }
-  return false;
+  return { leads: false, differs: true };
 }
 
 /** Says why a certificate is void, and who signed it. */
