@@ -29,6 +29,12 @@ func TestVersion2WritesTheRowsThatItAlwaysDid(t *testing.T) {
 	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 2, 2 }, 2, "3ba67f0687fe28247cef532aed27eb6d9f23a6581d73d0613bb6419620e734e5")
 }
 
+// Likewise for code version 0.4.0.
+func TestVersion4WritesTheRowsThatItAlwaysDid(t *testing.T) {
+	effort.Medium(t)
+	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 4, 4 }, 4, "e1e8fcbf294f64134402e742b28283adc90ffbba2d6e724c62bc95c0ac079dda")
+}
+
 func wantRows(t *testing.T, charter func(*governance.Charter), apply int, want string) {
 	all := sha256.New()
 	for seed := range uint64(40) {

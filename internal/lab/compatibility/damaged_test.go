@@ -15,7 +15,7 @@ import (
 func TestADamagedHistoryOf030IsMadeWhole(t *testing.T) {
 	t.Parallel()
 	const lost = 32
-	n := revive(t, "testdata/networks/0.3.0-damaged.tar.gz", "")
+	n := revive(t, "testdata/networks/0.3.0-damaged.tar.gz", "0.4.0")
 	n.startAll(n.binary)
 	must(n.Await(n.ctx, func(s *client.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(node client.NodeStatus) bool {

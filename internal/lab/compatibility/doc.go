@@ -21,7 +21,9 @@
 // Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
 // written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
 // In VERSION-damaged.tar.gz, written by damaged.sh, the history has holes, remnants and an accepted loss.
-// Their private keys serve these tests alone.
+// VERSION-recovered.tar.gz, written by recovered.sh, has a recovery, approvals, an offer and a dossier.
+// A bucket holds only full packs, which are too large to keep here, so a test has the release itself fill one.
+// The networks' private keys serve these tests alone.
 //
 // Some tests run the past releases themselves, which they build from the repository's history. To play every order of
 // an upgrade's steps, and not only a few:

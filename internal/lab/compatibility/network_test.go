@@ -144,6 +144,13 @@ func (n revived) accept(old string) {
 	n.runOn(old, "proposal "+proposed.Proposal+" --wait --as net/members/bank1")
 }
 
+// relabel has the members record that the release which this build passes for can run the newest version of apply.
+func (n revived) relabel() {
+	n.t.Helper()
+	change := governance.CodeChange{Drop: []string{n.code}, Accept: []governance.Code{{Version: n.code, Apply: governance.MaxApplyVersion}}}
+	check(n.t, n.AwaitApplied(n.ctx, must(n.Pass(n.ctx, governance.Action{Code: change}))))
+}
+
 // raise drops every other release, and puts the newest version of apply in force.
 func (n revived) raise() {
 	n.t.Helper()

@@ -30,12 +30,16 @@ const (
 	slowest = 2 * time.Second
 )
 
-// The nodes go from the real 0.3.0 to this build one at a time, and the members then raise the rules. All the while the
-// load generator of 0.3.0 writes, and checks each answer against its model, and so do clients on this build's SDK.
-func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) {
+func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.3.0") }
+
+func TestANetworkOf040IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.4.0") }
+
+// upgradeUnderLoad takes the nodes from a real release to this build one at a time, and the members then raise the rules. All the while
+// that release's load generator writes, and checks each answer against its model, and so do clients on this build's SDK.
+func upgradeUnderLoad(t *testing.T, release string) {
 	effort.Long(t)
-	old := earlier(t, "0.3.0")
-	n := revive(t, stored030, next)
+	old := earlier(t, release)
+	n := revive(t, "testdata/networks/"+release+".tar.gz", next)
 	n.startAll(old)
 	var traffic background
 	defer traffic.stop()

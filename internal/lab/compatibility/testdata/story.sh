@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes a stored ledger into the folder stored/. It runs in a folder that holds only samples/.
 set -euo pipefail
+shopt -s extglob
 
 M=net/members B=shipper1/TWL-2027-000117 C=bank1/LC-2027-0042 R=stored/receipts
 mkdir -p $R
@@ -67,7 +68,7 @@ tidewater audit stored/export --genesis net/genesis.json --json >stored/audit.js
 cp -R net/genesis.json net/nodes/n2/data samples/bill.json stored/
 
 # Every node loses the first entries, so that a new export has a gap.
-for file in net/nodes/*/data/ledger/archive/*.entries; do dd if=/dev/zero of="$file" bs=100 count=1 conv=notrunc; done
+for file in net/nodes/*/data/ledger/archive/+(0)-*.pack; do dd if=/dev/zero of="$file" bs=100 count=1 conv=notrunc; done
 tidewater up --dir net
 until tidewater status --as $M/bank1 | grep 'No node in reach holds entries 0 to 31'; do sleep 0.2; done
 R=. pass loss 0-31 # these receipts are past the first export

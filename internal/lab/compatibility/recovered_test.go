@@ -1,0 +1,72 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/bucket/buckettest"
+	"tidewater.example/tidewater/internal/lab/effort"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+func TestWhatWaitedInARecoveredNetworkOf040IsFinishedUnderTheNewestRules(t *testing.T) {
+	effort.Long(t)
+	t.Parallel()
+	n := revive(t, "testdata/networks/0.4.0-recovered.tar.gz", "0.4.0")
+	const auditor = " --as net/auditors/auditor1"
+	n.run("audit export" + auditor)
+	n.run("verify receipts" + auditor)
+	n.run("verify dossier.json --bill shipper1/APPROVED --ref stored" + auditor)
+	void := n.command(n.binary, "verify void.json"+auditor)
+	if output, _ := void.CombinedOutput(); void.ProcessState.ExitCode() != 1 || !strings.Contains(strings.ReplaceAll(string(output), "void.json", ""), "void") {
+		t.Errorf("the void receipt gives %v: %s", void.ProcessState, output)
+	}
+
+	voters := []string{"n5", "n6", "n7", "n8"}
+	check(t, n.Start(voters...))
+	check(t, n.AwaitConfirmed(n.ctx, voters...))
+	n.relabel()
+	n.raise()
+	var waiting struct{ Items []struct{ ID string } }
+	check(t, json.Unmarshal(n.runOn(n.binary, "instruction list --as checker --json"), &waiting))
+	if len(waiting.Items) != 1 {
+		t.Fatalf("these instructions wait: %v", waiting.Items)
+	}
+	n.run("instruction approve " + waiting.Items[0].ID + " --as checker")
+	n.run("bill take shipper1/OFFERED --as net/members/bank2")
+	for _, number := range []string{"APPROVED", "WAITING", "OFFERED"} { // Only their holder can move them.
+		n.run("bill transfer shipper1/" + number + " --to bank3 --as net/members/bank2")
+	}
+	n.run("export --out export" + auditor)
+	n.run("audit export" + auditor)
+	n.run("verify receipts --ledger export" + auditor)
+}
+
+func TestBucketsThat040FilledServeThisRelease(t *testing.T) {
+	effort.Long(t)
+	server, old := buckettest.Real(t), earlier(t, "0.4.0")
+	n := revive(t, "testdata/networks/0.4.0.tar.gz", "")
+	n.startAll(old)
+	check(t, n.Down())
+	n.runOn(old, "generate --dir net --bills 270000")
+	var urls []string
+	for _, node := range n.Nodes() {
+		settings := server.NewBucket()
+		urls = append(urls, settings.URL)
+		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) { s.Bucket = &nodedir.Bucket{Settings: settings, KeepBytes: 1} }))
+	}
+	n.startAll(old)
+	must(n.Await(n.ctx, func(s *client.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(s client.NodeStatus) bool { return s.Bucket == nil || s.Bucket.Remote == 0 })
+	}))
+	check(t, n.Down())
+
+	n.startAll(n.binary)
+	n.checkOldReceipts()
+	for _, url := range urls {
+		n.run("audit " + url + " --genesis net/genesis.json")
+	}
+}
