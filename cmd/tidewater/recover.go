@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 )
 
 func (a *app) recoverCommand() *cobra.Command {
@@ -27,13 +28,14 @@ func (a *app) recoverCommand() *cobra.Command {
   4. anyone:       tidewater recover order plan.json SIGNATURE...
   5. each member:  tidewater recover install order.json --as PROFILE --node NEW-FOLDER --base base; tidewater node run NEW-FOLDER
 
-With --dir it plays all of that on a stopped local network, with its members' keys, and accepts any loss.
+With --dir it plays all of that on a stopped local network, with its members' keys, and accepts any known loss.
 Every old node is ended for good. 'tidewater up' then starts the new ones.`,
 		Example: "  tidewater down --dir net && tidewater recover --dir net && tidewater up --dir net",
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of a local network")
 	sources := cmd.Flags().StringArray("from", nil, "pool this `path` too: an export, a bucket's URL, a folder of packs, a disk or receipts; may be repeated")
+	givenUp := giveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *dir == "" { // It has no default, since the drill cannot be undone.
 			return wrongCall("name a step, or a local network with --dir (see 'tidewater recover --help')")
@@ -42,7 +44,7 @@ Every old node is ended for good. 'tidewater up' then starts the new ones.`,
 		if err != nil {
 			return err
 		}
-		done, err := drill.Recover(cmd.Context(), network, *sources...)
+		done, err := drill.RecoverGivingUp(cmd.Context(), network, *sources, *givenUp)
 		if err != nil {
 			return err
 		}
@@ -73,18 +75,16 @@ type recoverySummary struct {
 	Needs       governance.Threshold   `json:"needs"`
 	Bears       bool                   `json:"bears_dishonest_member"`
 	Losses      []recovery.Loss        `json:"losses"`
+	Sources     []*pool.Source         `json:"sources"`
 	Objections  []recovery.Objection   `json:"objections,omitempty"`
 }
 
 func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recoverySummary {
-	if p.From > 0 && objections == nil { // A signer's objections have it already.
-		objections = []recovery.Objection{{Risk: recovery.RiskLoss, Reason: p.DescribeStart()}}
-	}
 	return &recoverySummary{
 		From:   p.From,
 		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: p.Time,
 		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Bears: governance.BearsDishonestMember(p.Set),
-		Losses: append([]recovery.Loss{}, p.Losses...), Objections: objections,
+		Losses: append([]recovery.Loss{}, p.Losses...), Sources: p.Sources, Objections: objections,
 	}
 }
 
@@ -102,10 +102,8 @@ func (s *recoverySummary) write(w io.Writer) {
 	writeItems(w, steps)
 	fmt.Fprintf(w, "It takes %v, as signatures of members that own a majority of each set that it ends.\n", s.Needs)
 	fmt.Fprintf(w, "The new voters %sbear a dishonest member.\n", onlyIf(!s.Bears, "do not "))
+	s.writeSources(w)
 	var risks []string
-	for _, loss := range s.Losses {
-		risks = append(risks, loss.String())
-	}
 	for _, objection := range s.Objections {
 		risks = append(risks, objection.Reason)
 	}
@@ -116,4 +114,19 @@ func (s *recoverySummary) write(w io.Writer) {
 		fmt.Fprintln(w, "The base holds everything that it was compared with.")
 	}
 	fmt.Fprintf(w, "Its fingerprint is %s\n", s.Fingerprint)
+}
+
+func (s *recoverySummary) writeSources(w io.Writer) {
+	if len(s.Sources) == 0 {
+		return
+	}
+	var accounts []string
+	for _, source := range s.Sources {
+		accounts = append(accounts, source.String())
+	}
+	fmt.Fprintln(w, "Of the planner's sources:")
+	writeItems(w, accounts)
+	if !slices.ContainsFunc(s.Sources, func(source *pool.Source) bool { return source.Disk }) {
+		fmt.Fprintln(w, "None is a node's disk. Any write that was saved after these copies were made becomes void, and only its receipt can show that.")
+	}
 }

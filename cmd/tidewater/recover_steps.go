@@ -33,7 +33,8 @@ func (a *app) planRecoveryCommand() *cobra.Command {
 
 A source is a stopped node's folder or its data folder, an export, a bucket's URL, a folder of packs, a receipt
 or an anchor, a folder of those, or a profile's network.json. None is changed. The command replays
-the history, lists all that the chosen base lacks, and writes plan.json and base into a new folder.`,
+the history, says how much of each source it could read, lists all that the chosen base lacks, and writes plan.json and
+base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 		Example: "  tidewater recover plan pool/n2 pool/export pool/receipts --voter n8.json --voter n9.json --voter n10.json --genesis genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -71,7 +72,7 @@ the history, lists all that the chosen base lacks, and writes plan.json and base
 		if err != nil {
 			return err
 		}
-		summary := summarizeRecovery(plan, nil)
+		summary := summarizeRecovery(plan, plan.Objections())
 		summary.File = filepath.Join(*out, recovery.PlanFile)
 		return a.print(summary, func(w io.Writer) {
 			summary.write(w)
@@ -83,6 +84,10 @@ the history, lists all that the chosen base lacks, and writes plan.json and base
 
 // overrulingFlags names the flag that overrules each risk.
 var overrulingFlags = map[recovery.Risk]string{recovery.RiskLoss: "accept-loss", recovery.RiskTime: "accept-time", recovery.RiskUnprotected: "unprotected"}
+
+func giveUpFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringArray("give-up", nil, "sign even though this `source` may hold saved writes that could not be read; may be repeated")
+}
 
 func (a *app) signRecoveryCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -101,12 +106,14 @@ signature declares that none of your old nodes will ever sign again, so it erase
 	flags.StringArrayVar(&signer.Nodes, "node", nil, "the `folder` of one of your old nodes; may be repeated")
 	flags.StringSliceVar(&signer.Destroyed, "destroyed", nil, "`names` of your old voters of whose signing key no copy is left")
 	flags.StringArrayVar(&signer.Evidence, "check", nil, "compare the base with this `path` too: receipts, an export or a disk; may be repeated")
-	flags.StringVar(&signer.Base, "base", "", "the `file` of the base, without which a base on a fork of your history goes unnoticed")
+	flags.StringVar(&signer.Base, "base", "", "the `file` of the base, from 'tidewater recover plan'")
+	givenUp := giveUpFlag(cmd)
 	flags.Bool(overrulingFlags[recovery.RiskLoss], false, "sign even though the base lacks entries")
 	flags.Bool(overrulingFlags[recovery.RiskTime], false, "sign even though ledger time would be ahead of your clock")
 	flags.Bool(overrulingFlags[recovery.RiskUnprotected], false, "sign even though the new voters give up the protection against a dishonest member")
 	out := flags.String("out", "", "the `file` to write (default MEMBER.recovery-signature.json)")
 	dryRun := flags.Bool("dry-run", false, "check and show the plan, and change nothing")
+	require(cmd, "base")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		plan, objections, err := a.reviewPlan(cmd.Context(), args[0], &signer)
 		if err != nil {
@@ -116,8 +123,11 @@ signature declares that none of your old nodes will ever sign again, so it erase
 		if *dryRun {
 			return a.print(summary, summary.write)
 		}
+		if err := recovery.CheckGivenUp(objections, *givenUp); err != nil {
+			return err
+		}
 		for _, objection := range objections {
-			if overruled, _ := flags.GetBool(overrulingFlags[objection.Risk]); !overruled {
+			if overruled, _ := flags.GetBool(overrulingFlags[objection.Risk]); !overruled && objection.Risk != recovery.RiskUnread {
 				return fmt.Errorf("nothing was signed or changed, because %s.\nSee all of the plan with --dry-run. Ask the planner for a better one, or sign with --%s",
 					objection.Reason, overrulingFlags[objection.Risk])
 			}

@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
-	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 const (
-	// maxTailBytes is twice what a leader leaves uncommitted.
-	maxTailBytes = 32 << 20
 	// clockSlack is how far past a clock a date may lie, as for a follower.
 	clockSlack = 10 * time.Minute
 	// gatherEntries is how many entries are checked at a time, so that all cores have work.
@@ -27,15 +24,18 @@ const (
 // chooser finds the base: the best log that can be put together from a pool.
 type chooser struct {
 	*replay
-	logs      []*pool.Log
+	pool      *pool.Pool
 	certified map[uint64]merkle.Hash // the roots that the pool's proofs show to be committed, by size
+	committed uint64                 // the size up to which the base is what some log has committed
 	progress  Progress
 }
 
 func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
-	c := &chooser{replay: r, logs: slices.Clone(p.Logs), certified: map[uint64]merkle.Hash{}, progress: progress}
-	slices.SortStableFunc(c.logs, pool.LongestFirst)
+	c := &chooser{replay: r, pool: p, certified: map[uint64]merkle.Hash{}, progress: progress}
 	r.tree.watchPool(p)
+	for _, log := range p.Logs {
+		r.offer(log.Certificates...)
+	}
 	for _, proof := range p.Proofs {
 		r.offer(proof.Certificate)
 		c.certified[proof.Certificate.Size] = proof.Certificate.Root
@@ -46,99 +46,126 @@ func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
 	return c
 }
 
-// begin takes the genesis or, if the state has been imported, the stretch that ends there.
-func (c *chooser) begin(genesis *governance.Genesis, start *ledger.Stretch) error {
-	if start == nil {
+// begin takes the genesis or, if a state has been imported, the stretch that ends there.
+func (c *chooser) begin(genesis *governance.Genesis, from *pool.State) error {
+	if from == nil {
 		return c.take([][]byte{genesis.Entry()})
 	}
-	for _, log := range c.logs {
-		_, _ = c.read(log, start.End()-1, start.End()) // for a certificate that ends there
+	c.committed = from.Start.End()
+	for _, log := range c.pool.Logs { // for a certificate that ends there
+		last := pool.Run{First: c.committed - 1}
+		last.Extend(log, c.committed)
+		c.offer(last.Certificates...)
 	}
-	err := c.tree.begin(start)
+	if err := c.tree.begin(from.Start); err != nil {
+		return err
+	}
+	c.tree.learnEarlier(from)
 	c.noteCheckpoint(false)
-	return err
-}
-
-// takeCommitted replays all that any log claims to be committed. Each stretch comes from the first log that has it.
-func (c *chooser) takeCommitted(ctx context.Context) error {
-	for end := c.logs[0].Committed; c.next() < end; {
-		log, entries, err := c.gather(end)
-		if err = cmp.Or(ctx.Err(), err); err != nil {
-			return err
-		}
-		if err := c.take(entries); err != nil {
-			return fmt.Errorf("%s: %w", log.Name, err)
-		}
-		c.progress(c.next(), end)
-	}
-	if last := c.checkpoints[len(c.checkpoints)-1]; last.Size != c.next() {
-		return fmt.Errorf("%s is damaged: it claims a commit of %d entries, which end with no root entry", c.logs[0].Name, c.next())
-	}
 	return nil
 }
 
-func (c *chooser) gather(end uint64) (log *pool.Log, entries [][]byte, err error) {
-	from := c.next()
-	for _, log := range c.logs {
-		entries, trouble := c.read(log, from, min(end, log.Settled(), from+gatherEntries))
-		if len(entries) > 0 {
-			return log, entries, nil
-		} else if trouble != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", log.Name, trouble))
+// takeAll goes as far as the pool leads. A tail may bridge a place at which every committed copy is damaged, so it takes
+// committed entries and tails in turn.
+func (c *chooser) takeAll(ctx context.Context, now entry.Time) error {
+	for {
+		if err := c.takeCommitted(ctx); err != nil {
+			return err
+		}
+		best, err := c.bestTail(now)
+		if err = cmp.Or(ctx.Err(), err); err != nil || len(best.entries) == 0 {
+			return err
+		}
+		if best.certified > 0 { // What follows the certificate must yield to any committed entries.
+			best.entries = best.entries[:best.certified-c.next()]
+		}
+		if err := c.take(best.entries); err != nil {
+			return err
 		}
 	}
-	return nil, nil, errors.Join(fmt.Errorf("%w at position %d, though %s has committed %d entries: "+
-		"add an export, packs or a bucket that has it, or a data folder whose state is past it", ErrHole, from, c.logs[0].Name, end), err)
 }
 
-// read returns a log's entries from one position up to end, or as many as it has there.
-func (c *chooser) read(log *pool.Log, from, end uint64) (entries [][]byte, err error) {
-	for bytes := 0; from < end && bytes < maxTailBytes; {
-		more, certificates, err := log.Read(from)
-		if len(more) == 0 {
-			return entries, err
+// takeCommitted replays what the logs claim to be committed, each stretch from the first log that has it. It ends at the last
+// checkpoint before an entry that is missing or not valid.
+func (c *chooser) takeCommitted(ctx context.Context) error {
+	before := c.next()
+	for ctx.Err() == nil {
+		log, entries := c.gather()
+		if log == nil {
+			break
 		}
-		c.offer(certificates...)
-		for _, e := range more[:min(uint64(len(more)), end-from)] {
-			entries, from, bytes = append(entries, e), from+1, bytes+len(e)
+		if err := c.take(entries); endsPlan(err) {
+			return err
+		} else if err != nil {
+			log.Source.Note(err)
+			break
+		}
+		c.progress(c.next(), c.pool.Logs[0].Settled)
+	}
+	if c.retreat(); c.next() > before {
+		c.committed = c.next()
+	}
+	return ctx.Err()
+}
+
+// endsPlan tells whether a replay's failure lies with the planner, and not with a copy of the entries.
+func endsPlan(err error) bool {
+	return err != nil && (!errors.Is(err, errInvalid) || errors.Is(err, receipt.ErrNeedsOrder))
+}
+
+func (c *chooser) gather() (*pool.Log, [][]byte) {
+	run := pool.Run{First: c.next()}
+	for _, log := range c.pool.Logs {
+		if run.Extend(log, min(log.Settled, run.First+gatherEntries)) {
+			c.offer(run.Certificates...)
+			return log, run.Entries
 		}
 	}
-	return entries, nil
+	return nil, nil
 }
 
-// tail is entries past the commit that end with a root entry. A voter stores a certificate only with its next sync, so
-// a tail mostly holds writes that have receipts.
+// tail is entries past a checkpoint that end with a root entry. A voter stores a certificate only with its next sync, so
+// the entries past its commit mostly are writes that have receipts.
 type tail struct {
 	entries         [][]byte
 	certified, term uint64
 }
 
-// takeBestTail prefers the tail that is certified furthest, and then goes by term and size as an election does.
-func (c *chooser) takeBestTail(now entry.Time) error {
-	var best tail
-	for _, log := range c.logs {
-		entries, _ := c.read(log, c.next(), log.Last.Size) // What cannot be read is no part of the tail.
-		t := c.try(entries, max(now, c.machine.Time()).Add(clockSlack))
+// bestTail prefers the tail that is certified furthest, and then goes by term and size as an election does.
+func (c *chooser) bestTail(now entry.Time) (best tail, err error) {
+	for _, log := range c.pool.Logs {
+		if c.next() < log.First || c.next() >= log.End {
+			continue
+		}
+		run := c.pool.Stitch(log, c.next(), entry.MaxExactNumber)
+		c.offer(run.Certificates...)
+		t, err := c.try(run.Entries, max(now, c.machine.Time()).Add(clockSlack))
+		if errors.Is(err, state.ErrStopped) {
+			return best, err
+		}
 		if cmp.Or(cmp.Compare(t.certified, best.certified), cmp.Compare(t.term, best.term), cmp.Compare(len(t.entries), len(best.entries))) > 0 {
 			best = t
 		}
 	}
-	return c.take(best.entries)
+	return best, nil
 }
 
-// try returns as much of some entries as is valid, is not dated too late, and contradicts no proof. It leaves no trace.
-func (c *chooser) try(entries [][]byte, latest entry.Time) (t tail) {
+// try returns as much of some entries as is valid, is not dated too late, and contradicts no proof. The error says what is
+// wrong with the rest, if that is not valid. It leaves no trace.
+func (c *chooser) try(entries [][]byte, latest entry.Time) (t tail, err error) {
 	first, tree := c.tree.Size(), c.tree.Clone()
 	defer c.machine.Rollback(first)
-	units, _ := c.machine.PrepareEntriesAt(first, entries, true) // It returns the units before a malformed one.
+	units, malformed := c.machine.PrepareEntriesAt(first, entries, true) // It returns the units before a malformed one.
 	for _, unit := range units {
-		if unit.Time > latest || c.check(unit, tree) != nil {
-			break
+		if unit.Time > latest {
+			return t, nil
+		} else if err := c.check(unit, tree); err != nil {
+			return t, err
 		}
 		for _, leaf := range unit.Leaves {
 			tree.Append(leaf)
 			if root, known := c.certified[tree.Size()]; known && root != tree.Root() {
-				return t
+				return t, nil
 			}
 		}
 		if unit.Root != nil {
@@ -147,5 +174,5 @@ func (c *chooser) try(entries [][]byte, latest entry.Time) (t tail) {
 			}
 		}
 	}
-	return t
+	return t, malformed
 }

@@ -78,11 +78,11 @@ func (b baseWriter) start(from *pool.State) error {
 	return nil
 }
 
-func (b baseWriter) add(unit *state.Unit, certificate *entry.Certificate) error {
+func (b baseWriter) add(entries [][]byte, certificate *entry.Certificate) error {
 	if certificate != nil {
 		_ = b.record(recordCertificate, certificate.Append(nil))
 	}
-	return b.record(recordEntry, unit.Entries...)
+	return b.record(recordEntry, entries...)
 }
 
 var errBaseDamaged = errors.New("the base is cut short or damaged: get that file again from the member that made the plan")

@@ -30,7 +30,7 @@ func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, 
 	if err != nil {
 		return err
 	}
-	r, err := openReplay(scratch, trust, func(*state.Unit, *entry.Certificate) error { return nil })
+	r, err := openReplay(scratch, trust, func([][]byte, *entry.Certificate) error { return nil })
 	if err != nil {
 		return err
 	}

@@ -6,20 +6,24 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
-// Loss is a file or a folder that holds something which a base lacks.
+// Loss is a file or a folder that holds something which a base lacks, or may lack.
 type Loss struct {
 	Source string `json:"source"`
 	Size   uint64 `json:"size"` // of its last checkpoint
 	// Saved says that a certificate shows the lost entries to have been committed. Otherwise they may never have been.
 	Saved bool `json:"saved"`
+	// Unsure says that the base may well hold it, but starts at a later state and cannot show that.
+	Unsure bool `json:"unsure,omitempty"`
 	// The rest is set if it is the receipt of a write, which the recovery makes void.
 	Position uint64 `json:"position,omitempty"`
 	Member   string `json:"member,omitempty"`
@@ -28,40 +32,90 @@ type Loss struct {
 
 func (l Loss) String() string {
 	switch {
+	case l.Unsure:
+		return fmt.Sprintf("%s could not be compared with the base, which lacks the history at its %d entries", l.Source, l.Size)
 	case l.Member != "":
 		return fmt.Sprintf("%s becomes void: the write of %s at position %d, on %q", l.Source, l.Member, l.Position, l.Document)
 	case l.Saved:
 		return fmt.Sprintf("%s shows that %d entries were committed, and the base lacks some of them", l.Source, l.Size)
 	}
-	return fmt.Sprintf("%s has a log of %d entries, and the base lacks its last ones", l.Source, l.Size)
+	return fmt.Sprintf("%s has had a log of %d entries, and the base lacks its last ones", l.Source, l.Size)
 }
 
-// lossesIn returns what the plan's base lacks of a pool. holds tells whether the base has a checkpoint.
-func (p *Plan) lossesIn(from *pool.Pool, holds func(merkle.Prefix) bool) (losses []Loss) {
+// lossesIn returns what the plan's base, whose tree is given, is not shown to hold of a pool.
+func (p *Plan) lossesIn(from *pool.Pool, base *watchedTree) (losses []Loss) {
+	lacks := func(c merkle.Prefix) bool { return c.Size > 0 && !base.holds(c) }
 	for _, log := range from.Logs {
-		if !holds(log.Last) {
-			losses = append(losses, Loss{Source: log.Name, Size: log.Last.Size})
+		loss := Loss{Source: log.Source.Name, Saved: true}
+		switch {
+		case log.Settled > p.Base.Size:
+			loss.Size = log.Settled
+		case lacks(log.Committed):
+			loss.Size = log.Committed.Size
+		case lacks(log.Last):
+			loss.Size, loss.Saved = log.Last.Size, false
+		default:
+			continue
+		}
+		loss.Unsure = base.cannotTell(loss.Size)
+		// A source may have several logs, and the one that has committed most comes first.
+		saysAsMuch := func(l Loss) bool {
+			return l.Source == loss.Source && (l.Saved || !loss.Saved) && l.Unsure == loss.Unsure
+		}
+		if !slices.ContainsFunc(losses, saysAsMuch) {
+			losses = append(losses, loss)
 		}
 	}
 	for _, proof := range from.Proofs {
 		c := proof.Certificate
-		loss := Loss{Source: proof.Name, Size: c.Size, Saved: true}
-		if e := proof.Proved; e != nil && e.Member != "" && !receipt.LeadsToEdge(proof.Receipt, p.Base) {
+		loss := Loss{Source: proof.Name, Size: c.Size, Saved: true, Unsure: base.cannotTell(c.Size)}
+		if e := proof.Proved; e != nil && e.Member != "" && !loss.Unsure && !receipt.LeadsToEdge(proof.Receipt, p.Base) {
 			loss.Position, loss.Member, loss.Document = e.Position, e.Member, strings.ToValidUTF8(e.Write.Document, "?")
 		}
-		if !holds(merkle.Prefix{Size: c.Size, Root: c.Root}) {
+		if lacks(merkle.Prefix{Size: c.Size, Root: c.Root}) && !slices.Contains(losses, loss) { // An export is a log too.
 			losses = append(losses, loss)
 		}
 	}
 	return losses
 }
 
-// holdsByPlan judges a checkpoint by the plan alone, which shows no root below the base's last certificate.
-func (p *Plan) holdsByPlan(c merkle.Prefix) bool { return p.Base.Holds(c.Size, c.Root) }
+// checkOneHistory refuses a pool in which something is committed that differs from the committed part of the base.
+func checkOneHistory(from *pool.Pool, base *candidate) error {
+	check := func(name string, c merkle.Prefix) error {
+		if c.Size == 0 || c.Size > base.committed || base.tree.holds(c) || base.tree.cannotTell(c.Size) {
+			return nil
+		}
+		return fmt.Errorf("%w: %s has committed other entries up to size %d than the pool's longest log. "+
+			"The members must choose one history, and pool only that; 'tidewater blame' names who is at fault", receipt.ErrFork, name, c.Size)
+	}
+	var fork error
+	for _, proof := range from.Proofs {
+		fork = cmp.Or(fork, check(proof.Name, merkle.Prefix{Size: proof.Certificate.Size, Root: proof.Certificate.Root}))
+	}
+	for _, log := range from.Logs {
+		fork = cmp.Or(fork, check(log.Source.Name, log.Committed))
+	}
+	return fork
+}
 
-// holdsByFile hashes the file of the plan's base, and returns an exact judge of a pool's checkpoints. So it also finds a base
-// that lies on a fork, or that the keys of a retired set have forged.
-func (p *Plan) holdsByFile(ctx context.Context, path string, of *pool.Pool) (func(merkle.Prefix) bool, error) {
+// noteStranded marks the sources that have committed writes past the place at which a base had to end. Those writes still
+// exist, and one more source could save them all, so they are not given up along with any other loss.
+func noteStranded(from *pool.Pool, size uint64) {
+	for _, log := range from.Logs {
+		if (log.Settled > size && log.Committed.Size != size || log.First > size) && log.MayHaveWritesAfter(size) {
+			log.Source.NoteDoubt(fmt.Errorf("it has entries up to position %d, but the pool has no sound copy of some from position %d on", log.End-1, size))
+		}
+	}
+	for _, stored := range from.States() {
+		if stored.Size > size {
+			stored.Source.NoteDoubt(fmt.Errorf("it has the state after %d entries, which could not be used", stored.Size))
+		}
+	}
+}
+
+// hashFile hashes the file of the plan's base, and returns its tree with the roots at a pool's checkpoints. So a signer also finds
+// a base that lies on a fork, or that the keys of a retired set have forged.
+func (p *Plan) hashFile(ctx context.Context, path string, of *pool.Pool) (*watchedTree, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -77,7 +131,7 @@ func (p *Plan) holdsByFile(ctx context.Context, path string, of *pool.Pool) (fun
 	} else if tree.first != p.From {
 		return nil, fmt.Errorf("%s lacks the first %d entries, and the plan does not say so", path, tree.first)
 	}
-	return tree.mayHold, nil
+	return tree, nil
 }
 
 func hashBase(ctx context.Context, file io.Reader, tree *watchedTree) error {
@@ -86,6 +140,9 @@ func hashBase(ctx context.Context, file io.Reader, tree *watchedTree) error {
 		return err
 	}
 	if err := cmp.Or(tree.begin(base.start), base.skipState()); err != nil {
+		return err
+	}
+	if err := base.eachEarlier(func(s *ledger.Stretch, _ []merkle.Hash) error { return cmp.Or(ctx.Err(), tree.learnStretch(s)) }); err != nil {
 		return err
 	}
 	return base.each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {

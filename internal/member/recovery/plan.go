@@ -11,7 +11,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +23,8 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
-	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/version"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -66,73 +63,40 @@ func (d *Inputs) Save(ctx context.Context, dir string) (plan *Plan, err error) {
 			_ = os.RemoveAll(dir)
 		}
 	}()
-	plan, err = d.saveBase(ctx, dir, nil)
-	if hole := err; errors.Is(hole, ErrHole) {
-		for from := range d.Pool.States() {
-			if plan, err = d.saveBase(ctx, dir, from); err == nil {
-				break
-			}
-			err = fmt.Errorf("%w. Nor can the base start at the state in %s: %w", hole, from.Name, err)
-		}
-	}
+	best, err := d.saveBest(ctx, dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := d.checkReach(best); err != nil && best.Size == 1 { // A base of the genesis alone would recover nothing.
+		return nil, err
+	}
+	if plan, err = d.planOn(best); err != nil {
 		return nil, err
 	}
 	return plan, files.Replace(filepath.Join(dir, PlanFile), plan.Marshal(), 0o644)
 }
 
-func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.State) (plan *Plan, err error) {
-	base, err := os.Create(filepath.Join(dir, BaseFile))
-	if err != nil {
-		return nil, err
-	}
-	err = withScratchState(d.Genesis, dir, func(scratch state.Config) (err error) {
-		plan, err = d.plan(ctx, scratch, from, base)
-		return err
-	})
-	return plan, errors.Join(err, base.Sync(), base.Close())
-}
-
 // Plan is Save for a small ledger whose whole history is in the pool. It keeps the state in memory.
 func (d *Inputs) Plan(ctx context.Context, base io.Writer) (*Plan, error) {
-	return d.plan(ctx, state.Config{Genesis: d.Genesis}, nil, base)
+	best, err := d.replayBest(ctx, state.Config{Genesis: d.Genesis}, nil, base)
+	if err == nil {
+		err = d.checkReach(best)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.planOn(best)
 }
 
-// plan replays the best log from a pooled state or, if that is nil, from the genesis. It writes that log as the file of the base.
-func (d *Inputs) plan(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*Plan, error) {
-	if len(d.Pool.Logs) == 0 {
-		return nil, errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs")
-	}
-	file := newBaseWriter(base)
-	var start *ledger.Stretch
-	if from != nil {
-		start = from.Start
-		if err := cmp.Or(copyState(scratch, from), file.start(from)); err != nil {
-			return nil, err
+// checkReach returns ErrHole if a base ends before a checkpoint that some log has committed.
+func (d *Inputs) checkReach(base *candidate) error {
+	for _, log := range d.Pool.Logs {
+		if log.Committed.Size > base.Size {
+			return d.withAccounts(fmt.Errorf("%w at position %d, though %s has committed %d entries: add an export, packs or a bucket that has it, "+
+				"or a data folder or a bucket whose state is past it", ErrHole, base.Size, log.Source.Name, log.Committed.Size))
 		}
 	}
-	r, err := openReplay(scratch, d.Trust, file.add)
-	if err != nil {
-		return nil, err
-	}
-	defer r.machine.Close()
-	c := newChooser(r, d.Pool, orSilent(d.Progress))
-	if err := c.begin(d.Genesis, start); err != nil {
-		return nil, err
-	}
-	if err := c.takeCommitted(ctx); err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(c.takeBestTail(d.Now), file.Flush()); err != nil {
-		return nil, err
-	} else if !r.anchored {
-		return nil, errors.New("no certificate in the pool covers that state: add a later receipt")
-	}
-	plan, err := d.planOnBase(r)
-	if err != nil {
-		return nil, err
-	}
-	return plan, plan.compare(d.Pool, r.tree.mayHold)
+	return nil
 }
 
 func orSilent(progress Progress) Progress {
@@ -157,18 +121,17 @@ func (d *Inputs) lineageOf(machine *state.Machine) (o receipt.Order, err error) 
 	return o, err
 }
 
-func (d *Inputs) planOnBase(r *replay) (*Plan, error) {
-	before, err := d.lineageOf(r.machine)
-	if err != nil {
+func (d *Inputs) planOn(base *candidate) (*Plan, error) {
+	if err := checkOneHistory(d.Pool, base); err != nil {
 		return nil, err
 	}
-	roster := r.machine.Roster()
+	roster := base.roster
 	nodes, err := d.Nodes(roster)
 	if err != nil {
 		return nil, err
 	}
 	p := &Plan{
-		From: r.tree.first, before: before, Recovery: &governance.Recovery{Nodes: nodes, Certificate: r.certificate},
+		From: base.tree.first, before: base.before, Recovery: &governance.Recovery{Nodes: nodes, Certificate: base.certificate},
 		Threshold: roster.Threshold(governance.Kinds...), Classes: map[string]governance.Class{},
 	}
 	for _, m := range roster.Electorate() {
@@ -184,12 +147,13 @@ func (d *Inputs) planOnBase(r *replay) (*Plan, error) {
 			p.Recovery.Ended = append(p.Recovery.Ended, set)
 		}
 	}
-	base := entry.Base{Size: r.tree.Size(), Edge: r.tree.Hashes(), Checkpoints: r.checkpoints}
-	terms, err := roster.PlanRecovery(base, before.Lineage.Links, max(d.Now, r.machine.Time()), p.Recovery)
+	terms, err := roster.PlanRecovery(base.Base, base.before.Lineage.Links, max(d.Now, base.time), p.Recovery)
 	if err != nil {
 		return nil, fmt.Errorf("the new nodes: %w", err)
 	}
 	p.Plan = *terms
+	noteStranded(d.Pool, base.Size)
+	p.Losses, p.Sources = p.lossesIn(d.Pool, base.tree), d.Pool.Sources
 	return p, p.fit()
 }
 
@@ -227,16 +191,4 @@ func (p *Plan) fit() error {
 		}
 		p.Base.Checkpoints = slices.Delete(p.Base.Checkpoints, 1, 2)
 	}
-}
-
-// compare notes what the base lacks of the pool from which it was made.
-func (p *Plan) compare(from *pool.Pool, holds func(merkle.Prefix) bool) error {
-	for _, proof := range from.Proofs {
-		if c := proof.Certificate; c.Size <= p.Base.Certified() && !holds(merkle.Prefix{Size: c.Size, Root: c.Root}) {
-			return fmt.Errorf("%w: %s is certified, and the pool's longest log has other entries up to size %d. "+
-				"The members must choose one history, and pool only that; 'tidewater blame' names who is at fault", receipt.ErrFork, proof.Name, c.Size)
-		}
-	}
-	p.Losses = p.lossesIn(from, holds)
-	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -22,8 +23,9 @@ type Plan struct {
 	// The rest is the planner's word, and is not signed. apply works the first two out for itself.
 	Classes   map[string]governance.Class // of the electors
 	Threshold governance.Threshold
-	Losses    []Loss // of the pool
-	From      uint64 // the size at which the file of the base starts from a state; 0 if it has the whole history
+	Losses    []Loss         // of the pool
+	Sources   []*pool.Source // how far each could be read
+	From      uint64         // the size at which the file of the base starts from a state; 0 if it has the whole history
 }
 
 type planFile struct {
@@ -33,12 +35,13 @@ type planFile struct {
 	Classes   map[string]governance.Class `json:"classes"`
 	Threshold governance.Threshold        `json:"threshold"`
 	Losses    []Loss                      `json:"losses"`
+	Sources   []*pool.Source              `json:"sources,omitempty"`
 	From      uint64                      `json:"from,omitempty"`
 }
 
 // Marshal returns the plan's file.
 func (p *Plan) Marshal() []byte {
-	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses, p.From})
+	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses, p.Sources, p.From})
 }
 
 // ParsePlan reads a plan's file.
@@ -50,11 +53,14 @@ func ParsePlan(text []byte) (*Plan, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("it is no recovery plan, or a damaged one: %w", err)
 	}
+	if slices.Contains(file.Sources, nil) {
+		return nil, errors.New("the plan is damaged: one of its sources is null")
+	}
 	o, err := entry.ParseOrder(file.Entry)
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses, From: file.From}
+	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses, Sources: file.Sources, From: file.From}
 	if p.Recovery, err = governance.DecodeRecovery(o.Details); err != nil {
 		return nil, err
 	}

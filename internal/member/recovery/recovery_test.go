@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -98,13 +96,13 @@ func TestAStaleBaseIsExposed(t *testing.T) {
 	if len(plan.Losses) != 1 || plan.Losses[0].Source != lost || plan.Losses[0].Document != "lost" || plan.Base.Certified() != plan.Base.Size {
 		t.Fatalf("the plan lists %v, on %+v", plan.Losses, plan.Base)
 	}
-	plan, _ = stale.plan(stale.inputs(newVoters, kept))
+	plan, base := stale.plan(stale.inputs(newVoters, kept))
 	signer := stale.signer()
-	if objections := must(signer.Review(t.Context(), plan)); len(objections) > 0 {
+	if objections := must(stale.review(signer, plan, base)); len(objections) > 0 {
 		t.Fatal(objections)
 	}
 	signer.Evidence, signer.Now = []string{lost}, now.Add(-time.Hour)
-	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 2 || objections[0].Risk != recovery.RiskLoss || objections[1].Risk != recovery.RiskTime {
+	if objections := must(stale.review(signer, plan, base)); len(objections) != 2 || objections[0].Risk != recovery.RiskLoss || objections[1].Risk != recovery.RiskTime {
 		t.Fatal(objections)
 	}
 }
@@ -137,9 +135,10 @@ func TestASignerFindsThatTheBaseLiesOnAFork(t *testing.T) {
 	forged.ledger.Commit(forged.seal())
 	plan, base := forged.plan(forged.inputs(newVoters))
 	signer := own.signer()
-	signer.Evidence, signer.Base = []string{own.save("two")}, filepath.Join(t.TempDir(), "base")
-	check(t, os.WriteFile(signer.Base, base, 0o600), "")
-	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 1 || objections[0].Risk != recovery.RiskLoss {
+	signer.Evidence = []string{own.save("two")}
+	_, err := signer.Review(t.Context(), plan)
+	check(t, err, "name that file with --base")
+	if objections := must(own.review(signer, plan, base)); len(objections) != 1 || objections[0].Risk != recovery.RiskLoss {
 		t.Fatal(objections)
 	}
 }
@@ -148,9 +147,9 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	s := newScene(t)
 	signer, inputs := s.signer(), s.inputs(otherVoters)
 	first, _ := s.plan(s.inputs(newVoters))
-	rival, _ := s.plan(inputs)
+	rival, base := s.plan(inputs)
 	must(signer.Sign(first))
-	_, err := signer.Review(t.Context(), rival)
+	_, err := s.review(signer, rival, base)
 	check(t, err, "has signed a rival plan")
 
 	install := func(p *recovery.Plan) error {
@@ -163,8 +162,8 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	check(t, install(rival), "signed both: bank1, bank2, bank3, shipper1")
 
 	inputs.Earlier = []*recovery.Plan{first}
-	successor, _ := s.plan(inputs)
-	must(signer.Review(t.Context(), successor))
+	successor, base := s.plan(inputs)
+	must(s.review(signer, successor, base))
 	_, err = signer.Sign(successor)
 	check(t, err, "declares that node n5 will never sign again")
 	check(t, install(successor), "")
@@ -205,7 +204,7 @@ func FuzzPlan(f *testing.F) {
 		copy(base[max(at, 0)%len(base):], patch)
 		_ = s.install(plan, base, owners)
 		if changed, err := recovery.ParsePlan(file); err == nil {
-			_, _ = s.signer().Review(t.Context(), changed)
+			_, _ = s.review(s.signer(), changed, base)
 			_, _ = recovery.Assemble(changed, s.signatures(changed, owners))
 		} else if len(patch) == 0 {
 			t.Fatal(err)

@@ -29,12 +29,16 @@ type replay struct {
 	checkpoints []merkle.Prefix
 	anchored    bool // the first of those is known to be committed
 
-	// applied is told of each unit, and of a certificate that ends with it.
-	applied func(unit *state.Unit, certificate *entry.Certificate) error
+	// Since the last checkpoint, whose tree is given, these entries have been applied. They can still be undone.
+	sealed  *merkle.Edge
+	pending [][]byte
+
+	// applied is told of the entries up to each checkpoint, and of a certificate that ends there.
+	applied func(entries [][]byte, certificate *entry.Certificate) error
 }
 
 // openReplay opens the state in a folder or, if none is named, an empty one in memory. The caller closes its machine.
-func openReplay(config state.Config, trust *receipt.Trust, applied func(*state.Unit, *entry.Certificate) error) (r *replay, err error) {
+func openReplay(config state.Config, trust *receipt.Trust, applied func([][]byte, *entry.Certificate) error) (r *replay, err error) {
 	r = &replay{trust: trust, applied: applied, offered: map[uint64][]*entry.Certificate{}, tree: newWatchedTree()}
 	if config.Dir == "" {
 		r.machine = state.NewInMemory(config.Genesis, state.NewMemoryStore())
@@ -88,11 +92,13 @@ func (r *replay) take(entries [][]byte) error {
 	return nil
 }
 
+var errInvalid = errors.New("not valid")
+
 func (r *replay) invalid(cause error) error {
 	if errors.Is(cause, state.ErrStopped) {
 		return cause
 	}
-	return fmt.Errorf("the entry at position %d is not valid: %w", r.tree.Size(), cause)
+	return fmt.Errorf("the entry at position %d is %w: %w", r.tree.Size(), errInvalid, cause)
 }
 
 // check applies a unit to the state alone.
@@ -105,15 +111,25 @@ func (r *replay) check(unit *state.Unit, tree *merkle.Edge) error {
 
 func (r *replay) accept(unit *state.Unit) error {
 	r.tree.add(unit.Leaves...)
+	r.pending = append(r.pending, unit.Entries...)
 	if unit.Kind != entry.KindRoot && unit.Kind != entry.KindGenesis && unit.Kind != entry.KindOrder {
-		return r.applied(unit, nil)
+		return nil
 	}
 	certificate := r.noteCheckpoint(unit.Kind != entry.KindRoot)
-	return cmp.Or(r.machine.Advance(), r.applied(unit, certificate))
+	err := cmp.Or(r.machine.Advance(), r.applied(r.pending, certificate))
+	r.pending = r.pending[:0]
+	return err
+}
+
+// retreat goes back to the last checkpoint.
+func (r *replay) retreat() {
+	r.machine.Rollback(r.sealed.Size())
+	r.tree.Edge, r.pending, r.partial = *r.sealed.Clone(), nil, nil
 }
 
 // noteCheckpoint lists the tip, and returns its certificate if one was offered. The genesis and an order need none.
 func (r *replay) noteCheckpoint(needsNone bool) *entry.Certificate {
+	r.sealed = r.tree.Clone()
 	certificate := r.certify(&r.tree.Edge)
 	if delete(r.offered, r.tree.Size()); certificate != nil || needsNone {
 		r.certificate, r.checkpoints, r.anchored = certificate, nil, true

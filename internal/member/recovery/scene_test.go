@@ -137,6 +137,13 @@ func (s *scene) install(p *recovery.Plan, base []byte, members []int) error {
 	return recovery.CheckBase(s.t.Context(), state.Config{Genesis: s.Genesis}, must(order.Verify(s.Genesis.ID(), p.Fingerprint())), bytes.NewReader(base), nil)
 }
 
+// review has a member read a plan and its base.
+func (s *scene) review(signer *recovery.Signer, p *recovery.Plan, base []byte) ([]recovery.Objection, error) {
+	signer.Base = filepath.Join(s.t.TempDir(), recovery.BaseFile)
+	check(s.t, os.WriteFile(signer.Base, base, 0o600), "")
+	return signer.Review(s.t.Context(), p)
+}
+
 // signer is bank1, whose node n1 is gone.
 func (s *scene) signer() *recovery.Signer {
 	m := s.Members[0]

@@ -26,22 +26,6 @@ import (
 // signedFile is where a profile keeps the last plan that it has signed.
 const signedFile = "signed-plan.json"
 
-// Risk is a kind of objection to a plan that a member may overrule.
-type Risk string
-
-// The risks.
-const (
-	RiskLoss        Risk = "loss"        // the base lacks something that the member or the pool has
-	RiskTime        Risk = "time"        // ledger time would go on from well past the member's clock
-	RiskUnprotected Risk = "unprotected" // the old voters bore a dishonest member, and the new ones do not
-)
-
-// Objection is a reason not to sign.
-type Objection struct {
-	Risk   Risk   `json:"doubt"`
-	Reason string `json:"reason"`
-}
-
 // Signer is a member on its own machine.
 type Signer struct {
 	Profile   *client.Profile
@@ -49,7 +33,7 @@ type Signer struct {
 	Nodes     []string // the folders of its old nodes
 	Destroyed []string // the names of its old nodes whose keys it declares destroyed
 	Evidence  []string // its receipts, exports and the like
-	Base      string   // the file of the base, if the member has it
+	Base      string   // the file of the base
 	Now       entry.Time
 }
 
@@ -57,6 +41,9 @@ type Signer struct {
 func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, err error) {
 	if p.Ledger() != s.Genesis.ID() {
 		return nil, fmt.Errorf("the plan: %w", receipt.ErrOtherLedger)
+	}
+	if s.Base == "" {
+		return nil, errors.New("only the base can show that a plan keeps your history, so name that file with --base")
 	}
 	trust, err := installed.Trust(s.Profile.Dir, s.Genesis)
 	if err != nil {
@@ -71,22 +58,18 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
-	holds := p.holdsByPlan
-	if s.Base != "" {
-		if holds, err = p.holdsByFile(ctx, s.Base, own); err != nil {
-			return nil, err
-		}
+	base, err := p.hashFile(ctx, s.Base, own)
+	if err != nil {
+		return nil, err
 	}
-	object := func(risk Risk, format string, args ...any) {
-		if o := (Objection{risk, fmt.Sprintf(format, args...)}); !slices.Contains(objections, o) {
+	objections = p.Objections()
+	for _, o := range objectionsTo(own.Sources, p.lossesIn(own, base)) {
+		if !slices.Contains(objections, o) {
 			objections = append(objections, o)
 		}
 	}
-	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, holds)) {
-		object(RiskLoss, "%v", loss)
-	}
-	if p.From > 0 {
-		object(RiskLoss, "%s", p.DescribeStart())
+	object := func(risk Risk, format string, args ...any) {
+		objections = append(objections, Objection{Risk: risk, Reason: fmt.Sprintf(format, args...)})
 	}
 	if seen > p.Base.Size {
 		object(RiskLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)

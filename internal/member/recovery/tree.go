@@ -14,7 +14,7 @@ import (
 type watchedTree struct {
 	merkle.Edge
 	roots map[uint64]*merkle.Hash // nil until the tree has had that size
-	first uint64                  // the size at which it began; it knows no root below that
+	first uint64                  // the size at which it began; it knows a root below that only if it has been shown one
 }
 
 func newWatchedTree() *watchedTree { return &watchedTree{roots: map[uint64]*merkle.Hash{}} }
@@ -23,6 +23,7 @@ func (t *watchedTree) watch(size uint64) { t.roots[size] = nil }
 
 func (t *watchedTree) watchPool(p *pool.Pool) {
 	for _, log := range p.Logs {
+		t.watch(log.Committed.Size)
 		t.watch(log.Last.Size)
 	}
 	for _, proof := range p.Proofs {
@@ -50,8 +51,27 @@ func (t *watchedTree) addEntries(entries [][]byte) {
 	}
 }
 
-// mayHold is holds, and also true of a size from before the tree began.
-func (t *watchedTree) mayHold(p merkle.Prefix) bool { return p.Size < t.first || t.holds(p) }
+// learnEarlier takes the watched roots below the tree's beginning from another tree, as far as that can prove them.
+func (t *watchedTree) learnEarlier(from merkle.Nodes) {
+	for size := range t.roots {
+		if size == 0 || !t.cannotTell(size) {
+			continue
+		}
+		root, err := merkle.Root(from, size)
+		proof, lacking := merkle.ProveConsistency(from, size, t.Size())
+		if err == nil && lacking == nil && merkle.CheckConsistency(size, root, t.Size(), t.Root(), proof) == nil {
+			t.roots[size] = &root
+		}
+	}
+}
+
+// learnStretch takes the watched roots within a stretch that has been proved to be earlier history.
+func (t *watchedTree) learnStretch(s *ledger.Stretch) error {
+	return (&watchedTree{roots: t.roots}).begin(s)
+}
+
+// cannotTell tells whether the root at a watched size is unknown, since the tree began later.
+func (t *watchedTree) cannotTell(size uint64) bool { return size < t.first && t.roots[size] == nil }
 
 func (t *watchedTree) add(leaves ...merkle.Hash) {
 	for _, leaf := range leaves {
@@ -64,7 +84,7 @@ func (t *watchedTree) add(leaves ...merkle.Hash) {
 
 // holds tells whether the tree has had a root at a watched size.
 func (t *watchedTree) holds(p merkle.Prefix) bool {
-	return p.Size >= t.first && t.roots[p.Size] != nil && *t.roots[p.Size] == p.Root
+	return p.Size <= t.Size() && t.roots[p.Size] != nil && *t.roots[p.Size] == p.Root
 }
 
 // is checks that the tree is that of a base.

@@ -2,6 +2,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -37,19 +38,29 @@ type Recovered struct {
 
 // Recover plays every step of a recovery on a stopped network, as separate organisations would take them. It pools
 // the nodes' folders, the profiles and any further sources. Each voter's owner gets a new node, and every member that has its
-// governance key signs, whatever the base lacks. It starts nothing.
+// governance key signs, whatever the base is known to lack. It starts nothing.
 func Recover(ctx context.Context, local *localnet.Network, sources ...string) (*Recovered, error) {
+	return RecoverGivingUp(ctx, local, sources, nil)
+}
+
+// RecoverGivingUp is Recover for members who give up, by name, some sources that may hold more than could be read.
+func RecoverGivingUp(ctx context.Context, local *localnet.Network, sources, givenUp []string) (*Recovered, error) {
 	n := network{local}
 	if running := slices.DeleteFunc(n.Nodes(), func(name string) bool { return !n.Running(name) }); len(running) > 0 {
 		return nil, fmt.Errorf("a recovery needs every node stopped, and these are running: %s. Run 'tidewater down --dir %s' first", strings.Join(running, ", "), n.Dir)
 	}
-	dir := n.newFolder()
+	dir, before := n.newFolder(), n.Nodes()
 	plan, err := n.planRecovery(ctx, dir, sources)
-	if err != nil {
+	done := &Recovered{Plan: plan, Order: filepath.Join(dir, "order.json")}
+	var signers []*recovery.Signer
+	if err == nil {
+		signers, err = n.review(ctx, done, filepath.Join(dir, recovery.BaseFile))
+	}
+	if err := cmp.Or(err, recovery.CheckGivenUp(done.Objections, givenUp)); err != nil {
+		n.dropPlan(dir, before)
 		return nil, err
 	}
-	done := &Recovered{Plan: plan, Order: filepath.Join(dir, "order.json")}
-	signatures, err := n.signRecovery(ctx, done)
+	signatures, err := signAll(signers, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -120,15 +131,18 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 		return nil, err
 	}
 	defer inputs.Pool.Close()
-	before := n.Nodes()
 	inputs.Nodes = n.replaceVoters
-	plan, err := inputs.Save(ctx, dir)
+	return inputs.Save(ctx, dir)
+}
+
+// dropPlan removes a plan that nobody has signed, and the nodes that were made for it.
+func (n network) dropPlan(dir string, before []string) {
+	_ = os.RemoveAll(dir)
 	for _, name := range n.Nodes() {
-		if err != nil && !slices.Contains(before, name) {
+		if !slices.Contains(before, name) {
 			_ = os.RemoveAll(n.NodeDir(name))
 		}
 	}
-	return plan, err
 }
 
 // survivors returns the nodes whose folders still say who they are.
@@ -162,15 +176,14 @@ func (n network) replaceVoters(roster *governance.Roster) (nodes []governance.Ad
 	return nodes, nil
 }
 
-// signRecovery has every member review the plan before any signs, since signing erases keys.
-func (n network) signRecovery(ctx context.Context, done *Recovered) (signatures []*recovery.Signature, err error) {
-	var signers []*recovery.Signer
+// review has every member review the plan before any signs, since signing erases keys.
+func (n network) review(ctx context.Context, done *Recovered, base string) (signers []*recovery.Signer, err error) {
 	for _, elector := range done.Plan.Electors {
 		profile, err := client.LoadGoverningProfile(n.Profile(elector.Name))
 		if err != nil || profile.GovernanceKey == nil || profile.GovernanceKey.Public() != elector.Key {
 			continue
 		}
-		s := &recovery.Signer{Profile: profile, Genesis: n.Genesis, Destroyed: done.Plan.OldNodes(elector.Name), Now: entry.TimeOf(time.Now())}
+		s := &recovery.Signer{Profile: profile, Genesis: n.Genesis, Base: base, Destroyed: done.Plan.OldNodes(elector.Name), Now: entry.TimeOf(time.Now())}
 		for _, node := range n.survivors() {
 			if name := node.Settings.Name; node.Settings.Owner == elector.Name && !done.Plan.Set.Has(name) && !node.Ended() {
 				s.Nodes, s.Destroyed = append(s.Nodes, node.Dir), slices.DeleteFunc(s.Destroyed, func(other string) bool { return other == name })
@@ -187,8 +200,12 @@ func (n network) signRecovery(ctx context.Context, done *Recovered) (signatures 
 		}
 		signers = append(signers, s)
 	}
+	return signers, nil
+}
+
+func signAll(signers []*recovery.Signer, plan *recovery.Plan) (signatures []*recovery.Signature, err error) {
 	for _, s := range signers {
-		signature, err := s.Sign(done.Plan)
+		signature, err := s.Sign(plan)
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
@@ -15,36 +14,48 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// addPacks takes a bucket or a folder of packs. Beside a disk they count only if they reach past it.
-func (p *Pool) addPacks(ctx context.Context, name string, source bucket.Source, besideDisk bool) error {
-	files, err := audit.StandingPacks(ctx, source, p.trust)
-	if err != nil {
+// addBucket takes a bucket, a copy of one, or any folder of packs.
+func (p *Pool) addBucket(ctx context.Context, source *Source, from bucket.Source) error {
+	states := len(p.states)
+	if err := cmp.Or(p.addPacks(ctx, source, from, 0), p.addSnapshots(ctx, source, from)); err != nil {
 		return err
-	}
-	slices.SortFunc(files, func(a, b pack.Object) int { return cmp.Compare(b.Name.End, a.Name.End) })
-	log := packLog(name, &packs{files: files, chunks: chunks{read: func(name pack.Name, data []byte, offset int64) error {
-		return bucket.Insist(ctx, source, bucket.PackKey(name), data, offset)
-	}}})
-	switch last := len(p.Logs) - 1; {
-	case log == nil && !besideDisk:
-		return errors.New("it holds no pack that can be read as far as a root entry")
-	case log == nil, besideDisk && last >= 0 && strings.HasPrefix(name, p.Logs[last].Name) && log.Committed <= p.Logs[last].Committed:
-	default:
-		p.Logs = append(p.Logs, log)
+	} else if source.Size == 0 && len(p.states) == states {
+		return errors.New("it holds no pack and no snapshot of this ledger")
 	}
 	return nil
 }
 
-// packLog returns the log that ends at the last root entry in some packs, or nil.
-func packLog(name string, r *packs) *Log {
-	for _, f := range r.files {
-		if size := lastCheckpoint(r, 0, f.Name.End); size > 0 {
-			if root, err := r.rootAt(size); err == nil {
-				return &Log{Name: name, Committed: size, packed: r.files[0].Name.End, Last: merkle.Prefix{Size: size, Root: root}, reader: r}
-			}
-		}
+// addPacks takes the packs of a bucket or a folder, if they reach past a size up to which the source has been read already.
+func (p *Pool) addPacks(ctx context.Context, source *Source, from bucket.Source, known uint64) error {
+	files, err := audit.StandingPacks(ctx, from, p.trust)
+	slices.SortFunc(files, func(a, b pack.Object) int { return cmp.Compare(b.Name.End, a.Name.End) })
+	if err != nil || len(files) == 0 || files[0].Name.End <= known {
+		return err
 	}
+	r := &packs{files: files, chunks: chunks{read: func(name pack.Name, data []byte, offset int64) error {
+		return bucket.Insist(ctx, from, bucket.PackKey(name), data, offset)
+	}}}
+	log := &Log{Source: source, End: files[0].Name.End, Settled: files[0].Name.End, reader: r}
+	if log.Committed, err = r.lastCheckpoint(log); err != nil {
+		source.NoteDoubt(fmt.Errorf("the end of its packs cannot be read: %w", err))
+	}
+	log.Last = log.Committed
+	p.addLogs(log)
 	return nil
+}
+
+// lastCheckpoint returns the tree at the last root entry in the packs. It is zero if they have none.
+func (p *packs) lastCheckpoint(log *Log) (merkle.Prefix, error) {
+	size, root, err := log.lastRoot(0)
+	if root == nil {
+		return merkle.Prefix{}, err
+	}
+	edge, err := p.edgeAt(size - 1)
+	if err != nil {
+		return merkle.Prefix{}, err
+	}
+	edge.Append(merkle.LeafHash(root))
+	return merkle.Prefix{Size: size, Root: edge.Root()}, nil
 }
 
 // packs reads from whichever pack has a position undamaged.
@@ -56,7 +67,7 @@ type packs struct {
 	page   *pack.Page
 }
 
-func (p *packs) Read(from uint64) (entries [][]byte, certificates []*entry.Certificate, err error) {
+func (p *packs) read(from uint64) (entries [][]byte, certificates []*entry.Certificate, err error) {
 	bundle, err := p.bundle(from)
 	if bundle == nil {
 		return nil, nil, err
@@ -85,20 +96,21 @@ func (p *packs) bundle(position uint64) (bundle *pack.Bundle, err error) {
 		}
 		p.page, err = nil, fmt.Errorf("%v: %w", f.Name, err)
 	}
-	return nil, err
+	return nil, cmp.Or(err, errors.New("no pack has it"))
 }
 
-func (p *packs) rootAt(size uint64) (merkle.Hash, error) {
-	bundle, err := p.bundle(size - 1)
-	if bundle == nil {
-		return merkle.Hash{}, cmp.Or(err, pack.ErrDamaged)
+// edgeAt serves any position that the packs have.
+func (p *packs) edgeAt(size uint64) (*merkle.Edge, error) {
+	bundle, err := p.bundle(size)
+	if err != nil {
+		return nil, err
 	}
 	edge, err := merkle.EdgeAt(p.page.Hashes, bundle.First)
 	if err != nil {
-		return merkle.Hash{}, err
+		return nil, err
 	}
 	for _, e := range bundle.Entries[:size-bundle.First] {
 		edge.Append(merkle.LeafHash(e))
 	}
-	return edge.Root(), nil
+	return edge, nil
 }

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,42 +19,24 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
 // Pool is everything that the members have gathered.
 type Pool struct {
-	Logs   []*Log
-	Proofs []Proof
+	Sources []*Source
+	Logs    []*Log // the one that claims most to be committed comes first
+	Proofs  []Proof
 
+	states  []Stored
 	genesis *governance.Genesis
 	trust   *receipt.Trust
 	closers []func() error
-}
-
-// Log is a copy of some of the ledger. Nothing that it says is checked.
-type Log struct {
-	Name string
-	// Committed is the size up to which it claims to be committed. It may lack entries below that.
-	Committed uint64
-	// Last is its last checkpoint, which may be past Committed.
-	Last merkle.Prefix
-	reader
-	stateDir string // of a disk
-	packed   uint64 // the end of a bucket's or a folder's packs
-}
-
-// Settled returns where its committed entries end. That is past Committed if its last pack does not end with a root entry.
-func (l *Log) Settled() uint64 { return max(l.Committed, l.packed) }
-
-type reader interface {
-	// Read returns some entries from a position on, and any certificates that it keeps for checkpoints among them. The
-	// entries may end within a unit. There are none if it lacks that position.
-	Read(from uint64) ([][]byte, []*entry.Certificate, error)
 }
 
 // Proof is a verified certificate from a file.
@@ -66,11 +49,16 @@ type Proof struct {
 }
 
 // Open reads files and folders of any of the kinds, and the URLs of buckets. trust has the orders of earlier recoveries.
+// It fails for a path that is of no such kind. A source that cannot be read whole says so in its account.
 func Open(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust, paths ...string) (*Pool, error) {
 	p := &Pool{genesis: genesis, trust: trust}
 	for _, path := range paths {
-		if err := p.add(ctx, path); err != nil {
+		source := p.newSource(path)
+		if err := cmp.Or(p.add(ctx, source), ctx.Err()); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), p.Close())
+		}
+		if source.Read == ReadInPart && source.Size == 0 {
+			source.Read = NotRead
 		}
 	}
 	return p, nil
@@ -85,13 +73,29 @@ func (p *Pool) Close() (err error) {
 	return err
 }
 
-func (p *Pool) add(ctx context.Context, path string) error {
+func (p *Pool) newSource(name string) *Source {
+	source := &Source{Name: name, Read: ReadWhole}
+	p.Sources = append(p.Sources, source)
+	return source
+}
+
+func (p *Pool) addLogs(logs ...*Log) {
+	for _, log := range logs {
+		if log.End > 0 || log.Settled > 0 || log.Last.Size > 0 {
+			p.Logs, log.Source.Size = append(p.Logs, log), max(log.Source.Size, log.End)
+		}
+	}
+	slices.SortStableFunc(p.Logs, func(a, b *Log) int { return cmp.Compare(b.Settled, a.Settled) })
+}
+
+func (p *Pool) add(ctx context.Context, source *Source) error {
+	path := source.Name
 	if strings.Contains(path, "://") {
 		b, err := bucket.Open(bucket.Settings{URL: path, Region: os.Getenv("AWS_REGION")}, p.genesis.ID())
 		if err != nil {
 			return err
 		}
-		return p.addPacks(ctx, path, b, false)
+		return p.addBucket(ctx, source, b)
 	}
 	info, err := os.Stat(path)
 	switch {
@@ -100,18 +104,24 @@ func (p *Pool) add(ctx context.Context, path string) error {
 	case !info.IsDir():
 		return p.addFile(path)
 	case has(path, "node.json"):
-		return p.addNode(ctx, path)
+		return p.addNode(ctx, source)
 	case has(path, "profile.json"):
 		return p.addIfPresent(filepath.Join(path, "network.json"))
 	case audit.HoldsExport(path):
-		return p.addExport(path)
+		return p.addExport(source)
 	}
-	if found, err := p.addStored(ctx, path); found || err != nil {
-		return err
+	if folder := p.dataFolder(path); folder.Used() || ledger.HoldsLog(vfs.Default, folder.LedgerDir()) || ledger.HoldsArchive(vfs.Default, archiveIn(folder.LedgerDir())) {
+		return p.addData(ctx, source, folder, platform.Stamp{})
+	} else if ledger.HoldsLog(vfs.Default, path) || ledger.HoldsArchive(vfs.Default, archiveIn(path)) {
+		return p.addDisk(ctx, source, path, p.dataFolder(filepath.Join(path, "..")), platform.Stamp{})
 	}
 	copied := bucket.OpenFolder(path, p.genesis.ID())
-	if packs, _ := bucket.ListPacks(ctx, copied); len(packs) > 0 { // The search for receipts reports a failure.
-		return p.addPacks(ctx, path, copied, false)
+	packs, err := bucket.ListPacks(ctx, copied)
+	snapshots, failure := snapshot.List(ctx, copied)
+	if err := cmp.Or(err, failure); err != nil {
+		return err
+	} else if len(packs) > 0 || len(snapshots) > 0 {
+		return p.addBucket(ctx, source, copied)
 	}
 	return p.addReceipts(path)
 }
@@ -119,32 +129,6 @@ func (p *Pool) add(ctx context.Context, path string) error {
 func has(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
 	return err == nil
-}
-
-// addNode takes a node's folder, whose data may be gone.
-func (p *Pool) addNode(ctx context.Context, dir string) error {
-	if err := p.addIfPresent(filepath.Join(dir, "directory.json")); err != nil {
-		return err
-	}
-	_, err := p.addStored(ctx, filepath.Join(dir, "data"))
-	return err
-}
-
-// addStored takes a data folder, the ledger's folder in that, or a folder of packs.
-func (p *Pool) addStored(ctx context.Context, dir string) (found bool, err error) {
-	for _, inner := range []string{filepath.Join(dir, "ledger"), dir} {
-		if ledger.HoldsLog(vfs.Default, inner) {
-			if found, err = true, p.addDisk(dir, inner); err != nil {
-				return found, err
-			}
-		}
-		for _, packs := range []string{filepath.Join(inner, "archive"), inner} { // They may reach further than a damaged log admits.
-			if ledger.HoldsArchive(vfs.Default, packs) {
-				return true, p.addPacks(ctx, packs, bucket.OpenFolder(packs, p.genesis.ID()), found)
-			}
-		}
-	}
-	return found, nil
 }
 
 func (p *Pool) addReceipts(dir string) error {
@@ -161,7 +145,9 @@ func (p *Pool) addReceipts(dir string) error {
 		return errors.New("it is no node's folder, data folder, export, folder of packs or profile, and has no receipt (*.json) in it")
 	}
 	for i := 0; err == nil && i < len(paths); i++ {
-		err = p.addIfPresent(paths[i])
+		if err = p.addFile(paths[i]); err != nil {
+			err = fmt.Errorf("%s: %w", filepath.Base(paths[i]), err)
+		}
 	}
 	return err
 }
@@ -212,16 +198,4 @@ func (p *Pool) parseProof(file []byte) (*Proof, error) {
 		return nil, err
 	}
 	return &Proof{Anchor: r.Anchor(), Receipt: r}, nil
-}
-
-// lastCheckpoint looks back from a size for the last root entry above floor. It returns floor if it finds none.
-func lastCheckpoint(r reader, floor, size uint64) uint64 {
-	for ; size > floor; size-- {
-		if entries, _, _ := r.Read(size - 1); len(entries) == 0 {
-			return floor
-		} else if entry.KindOf(entries[0]) == entry.KindRoot {
-			break
-		}
-	}
-	return size
 }

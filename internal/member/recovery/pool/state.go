@@ -1,71 +1,143 @@
 package pool
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"iter"
 	"slices"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
 
-// State is a disk's rows at a root entry. Nothing about it is checked.
+// State is the rows at a root entry. Nothing about it is checked.
 type State struct {
-	Name  string
 	Start *ledger.Stretch // it ends with that root entry
 	Rows  *state.Snapshot
 
-	ledger *ledger.Ledger
+	root   *entry.Root
+	stored *state.Salvage
+	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
+	disk   *ledger.Ledger
+	run    *Run
+	hashes pack.Hashes
 }
 
-// Earlier yields the disk's newest history before the start, in stretches of about maxBytes. Each comes with a proof that the
+// OpenState opens a stored state, with an empty folder to work in. The caller closes the result.
+func (p *Pool) OpenState(ctx context.Context, stored Stored, scratch state.Config) (s *State, err error) {
+	for _, log := range p.Logs {
+		if _, isDisk := log.reader.(*opened); s == nil || isDisk && s.disk == nil {
+			if found := p.startAt(log, stored.Size); found != nil {
+				s = found
+			}
+		}
+	}
+	if s == nil {
+		return nil, errors.New("the pool lacks the entries or the hashes just before it")
+	}
+	if err := stored.fetch(ctx, s.root, scratch); err != nil {
+		return nil, err
+	}
+	if s.stored, err = state.OpenSalvage(scratch, nil, 0); err != nil {
+		return nil, err
+	}
+	if s.Rows, err = s.stored.OpenSnapshot(stored.Size); err != nil {
+		s.stored.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close lets go of the rows.
+func (s *State) Close() {
+	s.Rows.Close()
+	s.stored.Close()
+}
+
+// startAt takes the tree's edge from a log, as near below a size as that has one, and the entries from there on from any log.
+// It returns nil unless they end with a root entry that agrees with them.
+func (p *Pool) startAt(log *Log, size uint64) *State {
+	if log.End == 0 || size == 0 {
+		return nil
+	}
+	edge, err := log.reader.edgeAt(bundleOf(min(size, max(log.Settled, 1)) - 1))
+	if err != nil {
+		return nil
+	}
+	s := &State{run: p.Stitch(log, edge.Size(), size), hashes: pack.Hashes{}}
+	if s.run.End() < size {
+		return nil
+	}
+	for i, subtree := range slices.Collect(pack.Cover(0, edge.Size())) {
+		s.hashes[subtree] = edge.Hashes()[i]
+	}
+	for i, e := range s.run.Entries {
+		s.hashes.Join(pack.Subtree{Index: s.run.First + uint64(i)}, merkle.LeafHash(e))
+	}
+	if s.root, err = entry.ParseRoot(s.run.Entries[len(s.run.Entries)-1]); err != nil {
+		return nil
+	} else if before, err := merkle.Root(s, size-1); err != nil || before != s.root.Tree {
+		return nil
+	} else if s.Start, err = s.extract(ledger.Span{First: bundleOf(size - 1), End: size}, 0); err != nil {
+		return nil
+	}
+	if disk, isDisk := log.reader.(*opened); isDisk {
+		s.disk = disk.ledger
+	}
+	return s
+}
+
+// bundleOf returns where the bundle of a position begins.
+func bundleOf(position uint64) uint64 {
+	return position >> pack.Standard.BundleHeight << pack.Standard.BundleHeight
+}
+
+// Node implements merkle.Nodes for the tree that ends at the state.
+func (s *State) Node(level int, index uint64) (merkle.Hash, error) {
+	hash, err := s.hashes.Node(level, index)
+	if err != nil && s.disk != nil {
+		return s.disk.Node(level, index)
+	}
+	return hash, err
+}
+
+// extract returns the beginning of a span: about maxBytes from the disk, or one bundle from the entries after the edge.
+func (s *State) extract(span ledger.Span, maxBytes int) (*ledger.Stretch, error) {
+	if span.First < s.run.First {
+		return s.disk.Extract(ledger.Span{First: span.First, End: min(span.End, s.run.First)}, maxBytes)
+	}
+	edge, err := merkle.EdgeAt(s, span.First)
+	if err != nil {
+		return nil, err
+	}
+	count := min(span.End-span.First, 1<<pack.Standard.BundleHeight)
+	return &ledger.Stretch{First: span.First, Edge: edge.Hashes(), Entries: s.run.Entries[span.First-s.run.First:][:count]}, nil
+}
+
+// Earlier yields a disk's newest history before the start, in stretches of about maxBytes. Each comes with a proof that the
 // tree at its end is consistent with the state's. They cover what the disk has of the segment that it was packing, of the one
 // before that, and of its log: a bucket may have none of those, and a log's entries are in no pack at all.
 func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] {
 	return func(yield func(*ledger.Stretch, []merkle.Hash) bool) {
-		l, end := s.ledger, s.Start.First
-		packing := min(l.Archived(), end) / l.SegmentEntries()
-		for first := (max(packing, 1) - 1) * l.SegmentEntries(); first < end; {
+		first, end := s.run.First, s.Start.First
+		if l := s.disk; l != nil {
+			packing := min(l.Archived(), first) / l.SegmentEntries()
+			first = (max(packing, 1) - 1) * l.SegmentEntries()
+		}
+		for first < end {
 			var proof []merkle.Hash
-			stretch, err := l.Extract(ledger.Span{First: first, End: end}, maxBytes)
+			stretch, err := s.extract(ledger.Span{First: first, End: end}, maxBytes)
 			if err == nil {
-				proof, err = merkle.ProveConsistency(l, stretch.End(), s.Start.End())
+				proof, err = merkle.ProveConsistency(s, stretch.End(), s.Start.End())
 			}
 			if err != nil { // The disk lacks this bundle.
-				first += l.BundleEntries()
+				first += 1 << pack.Standard.BundleHeight
 			} else if first = stretch.End(); !yield(stretch, proof) {
 				return
 			}
 		}
 	}
 }
-
-// States yields the state of each disk that has one, the longest log's first. Each serves until the loop goes on.
-func (p *Pool) States() iter.Seq[*State] {
-	return func(yield func(*State) bool) {
-		for _, log := range slices.SortedStableFunc(slices.Values(p.Logs), LongestFirst) {
-			if d, isDisk := log.reader.(*disk); isDisk && log.stateDir != "" && !p.yieldState(log, d.ledger, yield) {
-				return
-			}
-		}
-	}
-}
-
-func (p *Pool) yieldState(log *Log, l *ledger.Ledger, yield func(*State) bool) (more bool) {
-	stored, err := state.OpenSalvage(state.Config{Dir: log.stateDir, Genesis: p.genesis}, l, 0)
-	if err != nil {
-		return true
-	}
-	defer stored.Close()
-	rows, err := stored.OpenSnapshot(stored.Size())
-	if err != nil {
-		return true
-	}
-	defer rows.Close()
-	start, err := l.Base(stored.Size())
-	return err != nil || len(start.Entries) == 0 || yield(&State{log.Name, start, rows, l})
-}
-
-// LongestFirst orders logs by what they claim to have committed.
-func LongestFirst(a, b *Log) int { return cmp.Compare(b.Committed, a.Committed) }

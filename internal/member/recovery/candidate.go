@@ -1,0 +1,125 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/receipt"
+)
+
+// candidate is a base that has been replayed, with all that a plan needs to know of the state at its end.
+type candidate struct {
+	entry.Base
+	tree        *watchedTree
+	committed   uint64 // the size up to which it is certified, or is what some log has committed
+	certificate *entry.Certificate
+	roster      *governance.Roster
+	time        entry.Time
+	before      receipt.Order
+}
+
+// saveBest leaves in a folder the file of the base that reaches furthest. That begins at the genesis, unless the pool has a
+// state past the place where the replay from the genesis ends.
+func (d *Inputs) saveBest(ctx context.Context, dir string) (*candidate, error) {
+	best, err := d.saveBase(ctx, dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, stored := range d.Pool.States() {
+		if stored.Size <= best.Size {
+			break
+		}
+		later, err := d.saveFromState(ctx, dir, stored)
+		if err == nil || ctx.Err() != nil || errors.Is(err, receipt.ErrNeedsOrder) {
+			return later, err
+		}
+		stored.Source.Note(fmt.Errorf("no base can start at its state after %d entries: %w", stored.Size, err))
+	}
+	return best, nil
+}
+
+func (d *Inputs) saveFromState(ctx context.Context, dir string, stored pool.Stored) (found *candidate, err error) {
+	err = withScratchState(d.Genesis, dir, func(scratch state.Config) error {
+		from, err := d.Pool.OpenState(ctx, stored, scratch)
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		found, err = d.saveBase(ctx, dir, from)
+		return err
+	})
+	return found, err
+}
+
+// saveBase replaces the file of the base only if it succeeds.
+func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.State) (found *candidate, err error) {
+	file, err := os.Create(filepath.Join(dir, BaseFile+".new"))
+	if err != nil {
+		return nil, err
+	}
+	err = withScratchState(d.Genesis, dir, func(scratch state.Config) (err error) {
+		found, err = d.replayBest(ctx, scratch, from, file)
+		return err
+	})
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return nil, errors.Join(err, os.Remove(file.Name()))
+	}
+	return found, os.Rename(file.Name(), filepath.Join(dir, BaseFile))
+}
+
+// replayBest replays the best log from a pooled state or, if that is nil, from the genesis. It writes that log as the file of the base.
+func (d *Inputs) replayBest(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*candidate, error) {
+	if len(d.Pool.Logs) == 0 {
+		return nil, d.withAccounts(errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs"))
+	}
+	file := newBaseWriter(base)
+	if from != nil {
+		if err := copyState(scratch, from); err != nil {
+			return nil, err
+		} else if err := file.start(from); err != nil {
+			return nil, err
+		}
+	}
+	r, err := openReplay(scratch, d.Trust, file.add)
+	if err != nil {
+		return nil, err
+	}
+	defer r.machine.Close()
+	c := newChooser(r, d.Pool, orSilent(d.Progress))
+	if err := c.begin(d.Genesis, from); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.takeAll(ctx, d.Now), file.Flush()); err != nil {
+		return nil, err
+	} else if !r.anchored {
+		return nil, errors.New("no certificate in the pool covers that state: add a later receipt")
+	}
+	found := &candidate{
+		Base: entry.Base{Size: r.tree.Size(), Edge: r.tree.Hashes(), Checkpoints: r.checkpoints},
+		tree: r.tree, certificate: r.certificate, roster: r.machine.Roster(), time: r.machine.Time(),
+	}
+	found.committed = max(c.committed, found.Certified())
+	found.before, err = d.lineageOf(r.machine)
+	return found, err
+}
+
+// withAccounts adds to the reason for a refusal what could not be read.
+func (d *Inputs) withAccounts(refusal error) error {
+	var accounts strings.Builder
+	for _, source := range d.Pool.Sources {
+		if source.Read != pool.ReadWhole {
+			fmt.Fprintf(&accounts, ". %v", source)
+		}
+	}
+	return fmt.Errorf("%w%s", refusal, &accounts)
+}

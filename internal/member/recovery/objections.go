@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+)
+
+// Risk is a kind of objection to a plan that a member may overrule.
+type Risk string
+
+// The risks.
+const (
+	RiskLoss        Risk = "loss"        // the base lacks something that the member or the pool has
+	RiskUnread      Risk = "unread"      // a source may hold saved writes that could not be read or used
+	RiskTime        Risk = "time"        // ledger time would go on from well past the member's clock
+	RiskUnprotected Risk = "unprotected" // the old voters bore a dishonest member, and the new ones do not
+)
+
+// Objection is a reason not to sign.
+type Objection struct {
+	Risk   Risk   `json:"doubt"`
+	Reason string `json:"reason"`
+	Source string `json:"source,omitempty"` // for RiskUnread, the name by which a member gives it up
+}
+
+// CheckGivenUp refuses unless a member has named every source that the objections are in doubt about.
+func CheckGivenUp(objections []Objection, names []string) error {
+	for _, o := range objections {
+		if o.Risk == RiskUnread && !slices.ContainsFunc(names, func(name string) bool { return filepath.Clean(name) == filepath.Clean(o.Source) }) {
+			return fmt.Errorf("nothing was signed or changed, because %s.\nMend that source or find another copy, and have the plan made again. "+
+				"If nobody can, sign with --give-up %q, since --accept-loss does not cover what is unknown", o.Reason, o.Source)
+		}
+	}
+	return nil
+}
+
+// Objections returns those that the plan raises against itself.
+func (p *Plan) Objections() []Objection {
+	objections := objectionsTo(p.Sources, p.Losses)
+	if p.From > 0 {
+		objections = append(objections, Objection{Risk: RiskLoss, Reason: p.DescribeStart()})
+	}
+	if len(p.Sources) == 0 {
+		objections = append(objections, Objection{Risk: RiskLoss, Reason: "the plan is of an earlier release, and does not say which of its sources could be read"})
+	}
+	return objections
+}
+
+func objectionsTo(sources []*pool.Source, losses []Loss) (objections []Objection) {
+	for _, source := range sources {
+		if source.Doubt != "" {
+			objections = append(objections, Objection{RiskUnread, fmt.Sprintf("%s may hold saved writes that the base lacks: %s", source.Name, source.Doubt), source.Name})
+		}
+	}
+	for _, loss := range losses {
+		objections = append(objections, Objection{Risk: RiskLoss, Reason: loss.String()})
+	}
+	return objections
+}

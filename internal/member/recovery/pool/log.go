@@ -1,0 +1,104 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+)
+
+// maxReadBytes is twice what a leader leaves uncommitted.
+const maxReadBytes = 32 << 20
+
+// Log is a copy of some of the ledger. A damaged disk gives several. Nothing that it says is checked.
+type Log struct {
+	Source *Source
+	// First and End bound its entries. It may lack some between them.
+	First, End uint64
+	// Settled is the size up to which it claims that the ledger was committed.
+	Settled uint64
+	// Committed is the last committed checkpoint that it knows the root of, and Last is its last checkpoint of all.
+	// Each is zero if it has none.
+	Committed, Last merkle.Prefix
+	// Certificates are those that it keeps apart from the entries that they cover.
+	Certificates []*entry.Certificate
+
+	reader reader // nil if it has no entries
+}
+
+type reader interface {
+	// read returns some entries from a position on, and any certificates that it keeps for checkpoints among them. The
+	// entries may end within a unit. If there are none, the error says why.
+	read(from uint64) ([][]byte, []*entry.Certificate, error)
+	// edgeAt returns the tree's edge at a bundle's first position.
+	edgeAt(size uint64) (*merkle.Edge, error)
+}
+
+// Run is entries in a row, with the certificates that were kept among them.
+type Run struct {
+	First        uint64
+	Entries      [][]byte
+	Certificates []*entry.Certificate
+	bytes        int
+}
+
+// End returns the position after its last entry.
+func (r *Run) End() uint64 { return r.First + uint64(len(r.Entries)) }
+
+// Extend adds the entries that a log has next, up to end or until the run is large, and tells whether there were any.
+// If a read fails, the log's source notes why.
+func (r *Run) Extend(log *Log, end uint64) bool {
+	before := r.End()
+	for end = min(end, log.End); log.First <= r.End() && r.End() < end && r.bytes < maxReadBytes; {
+		more, certificates, err := log.reader.read(r.End())
+		if len(more) == 0 {
+			log.Source.Note(fmt.Errorf("position %d: %w", r.End(), err))
+			break
+		}
+		r.Certificates = append(r.Certificates, certificates...)
+		for _, e := range more[:min(uint64(len(more)), end-r.End())] {
+			r.Entries, r.bytes = append(r.Entries, e), r.bytes+len(e)
+		}
+	}
+	return r.End() > before
+}
+
+// Stitch reads from one position up to end, or as far as it can. It begins with one log, and wherever a log stops it goes on
+// with any other, committed or not. So the pieces need not belong together.
+func (p *Pool) Stitch(first *Log, from, end uint64) *Run {
+	run := &Run{First: from}
+	run.Extend(first, end)
+	for last := first; ; {
+		next := slices.IndexFunc(p.Logs, func(log *Log) bool { return log != last && run.Extend(log, end) })
+		if next < 0 {
+			return run
+		}
+		last = p.Logs[next]
+	}
+}
+
+// lastOfKind looks back from the log's end for an entry of a kind, and returns it with the size that it ends. If it reaches
+// floor, or an entry that cannot be read, it returns that size and no entry.
+func (l *Log) lastOfKind(wanted func(entry.Kind) bool, floor uint64) (size uint64, found []byte, err error) {
+	for size = l.End; size > max(floor, l.First); size-- {
+		entries, _, err := l.reader.read(size - 1)
+		if len(entries) == 0 {
+			return size, nil, err
+		} else if wanted(entry.KindOf(entries[0])) {
+			return size, entries[0], nil
+		}
+	}
+	return floor, nil, nil
+}
+
+// lastRoot is lastOfKind for a root entry.
+func (l *Log) lastRoot(floor uint64) (size uint64, found []byte, err error) {
+	return l.lastOfKind(func(kind entry.Kind) bool { return kind == entry.KindRoot }, floor)
+}
+
+// MayHaveWritesAfter tells whether the log has more than root entries after a position, or entries that cannot be read.
+func (l *Log) MayHaveWritesAfter(position uint64) bool {
+	size, _, _ := l.lastOfKind(func(kind entry.Kind) bool { return kind != entry.KindRoot }, position+1)
+	return size > position+1
+}

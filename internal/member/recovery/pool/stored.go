@@ -1,0 +1,68 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// Stored is a state that a source has: on its disk, or as a snapshot.
+type Stored struct {
+	Source *Source
+	Size   uint64 // of the ledger, whose last entry is then a root entry
+	// fetch puts the state into a new folder, given that root entry.
+	fetch func(ctx context.Context, root *entry.Root, into state.Config) error
+}
+
+// States returns the pool's states, the newest first.
+func (p *Pool) States() []Stored {
+	return slices.SortedStableFunc(slices.Values(p.states), func(a, b Stored) int { return cmp.Compare(b.Size, a.Size) })
+}
+
+// addStates takes the states of a data folder.
+func (p *Pool) addStates(source *Source, folder datadir.Config) {
+	states, err := folder.States()
+	source.Note(err)
+	for _, config := range states {
+		if !has(config.Dir, "") {
+			continue
+		}
+		size, err := state.StoredSize(config)
+		if err != nil {
+			source.Note(fmt.Errorf("the state in %s cannot be read: %w", config.Dir, err))
+			continue
+		}
+		p.addState(Stored{source, size, func(_ context.Context, _ *entry.Root, into state.Config) error {
+			source.Note(mirrorState(config.Dir, into.Dir)) // The state may not need the file that has failed.
+			return nil
+		}})
+	}
+}
+
+// addSnapshots takes the snapshots of a bucket, or those that a node keeps in its archive.
+func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Source) error {
+	snapshots, err := snapshot.List(ctx, from)
+	for _, s := range snapshots {
+		madeVoid := func(o *entry.Order) bool { return s.Size > o.Base.Size && s.Time < o.Time }
+		if slices.ContainsFunc(p.trust.Orders(), madeVoid) {
+			continue
+		}
+		p.addState(Stored{source, s.Size, func(ctx context.Context, root *entry.Root, into state.Config) error {
+			return s.Download(ctx, from, root, into, func(uint64, uint64) {})
+		}})
+	}
+	return err
+}
+
+// addState also counts the state as a claim that the ledger was committed that far.
+func (p *Pool) addState(s Stored) {
+	p.states = append(p.states, s)
+	p.addLogs(&Log{Source: s.Source, Settled: s.Size})
+}

@@ -1,0 +1,223 @@
+package recovery_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/receipt"
+)
+
+// doubts tells whether nobody can sign a plan without giving a source up by name.
+func doubts(plan *recovery.Plan, source string) bool {
+	return slices.ContainsFunc(plan.Objections(), func(o recovery.Objection) bool { return o.Risk == recovery.RiskUnread && o.Source == source })
+}
+
+// mustKeep plans from some paths, and wants a base that ends with a write and can be installed.
+func (h *history) mustKeep(last int, paths ...string) (*recovery.Plan, []byte) {
+	h.t.Helper()
+	plan, base, err := h.planFrom(h.t, paths...)
+	if check(h.t, err, ""); plan.Base.Size != h.sizeAfter(last) {
+		h.t.Fatalf("the base has %d entries, and not %d; the sources are %v", plan.Base.Size, h.sizeAfter(last), plan.Sources)
+	}
+	h.checkInstalls(h.t, plan, base)
+	return plan, base
+}
+
+// node makes bank1's old node, with no data as yet.
+func (h *history) node() *nodedir.Node {
+	settings := nodedir.Settings{Name: "n1", Owner: "bank1", Listen: "127.0.0.1:7401", Platform: h.t.TempDir()}
+	return must(nodedir.Create(filepath.Join(h.t.TempDir(), "n1"), settings))
+}
+
+// restart opens and closes a data folder, as a start of its node does.
+func (h *history) restart(dir string) {
+	check(h.t, must(datadir.Open(datadir.Config{FS: vfs.Default, Dir: dir, Genesis: h.Genesis, Node: "n1"})).Close(), "")
+}
+
+// giveVolume moves a part of a data folder elsewhere, and links to it.
+func (h *history) giveVolume(data, part string) (volume string) {
+	volume = filepath.Join(h.t.TempDir(), "volume")
+	check(h.t, errors.Join(os.Rename(filepath.Join(data, part), volume), os.Symlink(volume, filepath.Join(data, part))), "")
+	h.restart(data)
+	return volume
+}
+
+func newPath(t *testing.T) string { return filepath.Join(t.TempDir(), "copy") }
+
+func TestTwoDamagedLogsMakeUpForEachOther(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	one, other := h.disk(newPath(t), 20, 39), h.disk(newPath(t), 20, 30)
+	h.damage(one, 30, flipBit) // The other has no certificate for this write.
+	h.damage(other, 25, flipBit)
+	if plan, _ := h.mustKeep(39, one, other); len(plan.Objections()) > 0 {
+		t.Error(plan.Objections())
+	}
+}
+
+func TestWritesPastAHoleMustBeGivenUpByName(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	for _, source := range []string{h.disk(newPath(t), 20, 39), h.export(newPath(t), 39)} {
+		h.damage(source, 30, flipBit)
+		plan, _ := h.mustKeep(29, source)
+		check(t, recovery.CheckGivenUp(plan.Objections(), []string{"another"}), "--give-up")
+		check(t, recovery.CheckGivenUp(plan.Objections(), []string{source + "/"}), "")
+	}
+}
+
+func TestADamagedLastWriteOfAnExportIsAKnownLoss(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	export := h.export(newPath(t), 39)
+	h.damage(export, 39, flipBit)
+	if plan, _ := h.mustKeep(38, export); doubts(plan, export) || len(plan.Losses) != 1 || !plan.Losses[0].Saved {
+		t.Error(plan.Objections())
+	}
+}
+
+func TestAVolumeThatIsAwayIsNotTakenForEmpty(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	export := h.export(newPath(t), 30)
+	for _, mountPoint := range []bool{false, true} {
+		n := h.node()
+		h.remove(h.giveVolume(h.disk(n.DataDir, 20, 39), "."))
+		if mountPoint {
+			check(t, errors.Join(os.Remove(n.DataDir), os.Mkdir(n.DataDir, 0o700)), "")
+		}
+		if plan, _ := h.mustKeep(30, n.Dir, export); !doubts(plan, n.Dir) {
+			t.Error("the planner is told", plan.Sources)
+		}
+		plan, base := h.mustKeep(30, export)
+		signer := h.signer()
+		signer.Nodes = []string{n.Dir}
+		check(t, recovery.CheckGivenUp(must(h.review(signer, plan, base)), nil), "volume")
+	}
+}
+
+// A log whose last frames have become zeros looks like a shorter one.
+func TestThePlatformCounterShowsThatALogHasLostItsEnd(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	n := h.node()
+	h.damage(h.disk(n.DataDir, 20, 39), 35, zeroFromBlock)
+	counter := must(platform.OpenCounter(vfs.Default, n.Settings.Platform, platform.Owner{Ledger: h.Genesis.ID(), Node: "n1"}))
+	mark := platform.Extent{MarkSize: h.sizeAfter(39), MarkRoot: h.certificates[39].Root}
+	check(t, errors.Join(counter.Advance(platform.Stamp{Start: must(counter.Begin()), Sync: 40}, mark), counter.Close()), "")
+	plan, base := h.mustKeep(34, n.DataDir)
+	signer := h.signer()
+	signer.Nodes = []string{n.Dir}
+	if objections := must(h.review(signer, plan, base)); len(objections) != 1 || objections[0].Risk != recovery.RiskLoss {
+		t.Error(objections)
+	}
+}
+
+func TestALogThatItsNodeHasCutBackIsInDoubt(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	disk := h.disk(newPath(t), 20, 39)
+	h.damage(disk, 30, flipBit)
+	l := must(ledger.Open(vfs.Default, filepath.Join(disk, "ledger"), ledger.Options{Inline: true}))
+	check(t, errors.Join(l.DropRift(), l.Close()), "")
+	if plan, _ := h.mustKeep(28, disk); !doubts(plan, disk) {
+		t.Error(plan.Sources)
+	}
+}
+
+func TestDisksOfBothSidesOfAForkAreRefused(t *testing.T) {
+	h := newHistory(t, 60, cargo)
+	other := newHistory(t, 45, func(write int) string { return map[bool]string{true: "cargo", false: "other"}[write < 40] })
+	longer, shorter := h.disk(newPath(t), 55, 59), other.disk(newPath(t), 20, 44)
+	for _, start := range []string{"the genesis", "a state past the shorter side"} {
+		if _, _, err := h.planFrom(t, shorter, longer); !errors.Is(err, receipt.ErrFork) {
+			t.Errorf("from %s: %v", start, err)
+		}
+		if start == "the genesis" {
+			h.damageBundle(filepath.Join(longer, "ledger", "archive"), 0)
+			h.damageBundle(filepath.Join(shorter, "ledger", "archive"), 0)
+		}
+	}
+	plan, base := h.mustKeep(59, longer)
+	signer := h.signer()
+	signer.Evidence = []string{shorter, h.export(newPath(t), 41)}
+	if objections := must(h.review(signer, plan, base)); len(objections) != 2 || objections[1].Reason != (recovery.Loss{Source: shorter, Size: other.sizeAfter(43), Saved: true}).String() {
+		t.Errorf("a signer of the shorter side is told %v", objections)
+	}
+}
+
+func modTimes(dir string) map[string]time.Time {
+	times := map[string]time.Time{}
+	_ = filepath.WalkDir(dir, func(path string, file fs.DirEntry, _ error) error {
+		times[path] = must(file.Info()).ModTime()
+		return nil
+	})
+	return times
+}
+
+// A disk that is mounted read-only serves only if nothing is written to it.
+func TestAStateOnAVolumeIsUsedAndLeftAsItIs(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	disk := h.disk(newPath(t), 30, 39)
+	volume := h.giveVolume(disk, "state")
+	h.remove(disk, "ledger", "archive", "*.pack")
+	h.remove(volume, "volume", "state", "*", "lock")
+	before := modTimes(volume)
+	if plan, _ := h.mustKeep(39, disk); plan.From != h.sizeAfter(30) || doubts(plan, disk) {
+		t.Errorf("the base starts at %d: %v", plan.From, plan.Sources)
+	}
+	if !maps.Equal(before, modTimes(volume)) {
+		t.Error("the plan has written to the state's folder")
+	}
+}
+
+// bucket makes the copy of a bucket that has only the snapshot after a write, in one range.
+func (h *history) bucket(write int) string {
+	stored := must(state.OpenSalvage(state.Config{Genesis: h.Genesis, Dir: filepath.Join(h.disk(newPath(h.t), write, write), "state")}, nil, 0))
+	defer stored.Close()
+	snapshot := must(stored.OpenSnapshot(stored.Size()))
+	defer snapshot.Close()
+	var rows bytes.Buffer
+	compressor := s2.NewWriter(&rows)
+	check(h.t, errors.Join(snapshot.Export(compressor, state.KeyRange{}), compressor.Close()), "")
+	dir, name := newPath(h.t), fmt.Sprintf("%015d-%d-%016x", stored.Size(), now, 1)
+	check(h.t, os.CopyFS(dir, fstest.MapFS{
+		"snapshots/" + name:       {Data: entry.AppendUint([]byte{1, 1, 0}, uint64(rows.Len()))},
+		"rows/" + name + "/00000": {Data: rows.Bytes()},
+	}), "")
+	return dir
+}
+
+func TestABaseStartsAtTheSnapshotInABucket(t *testing.T) {
+	h := newHistory(t, 60, cargo)
+	bucket := h.bucket(50)
+	export := h.export(newPath(t), 55)
+	h.damage(export, 3, flipBit)
+	if plan, _ := h.mustKeep(55, bucket, export); plan.From != h.sizeAfter(50) || recovery.CheckGivenUp(plan.Objections(), nil) != nil {
+		t.Errorf("the base starts at %d: %v", plan.From, plan.Sources)
+	}
+
+	// Only a damaged log has the entries at the snapshot, and only an older export has the tree's edge.
+	disk, older := h.disk(newPath(t), 20, 59), h.export(newPath(t), 30)
+	h.remove(disk, "state")
+	h.remove(disk, "ledger", "archive")
+	h.damage(disk, 25, flipBit)
+	h.damage(older, 3, flipBit)
+	h.mustKeep(59, bucket, disk, older)
+	if plan, _ := h.mustKeep(2, bucket, older); !doubts(plan, bucket) {
+		t.Errorf("nothing is said of a snapshot that could not be used: %v", plan.Sources)
+	}
+}
