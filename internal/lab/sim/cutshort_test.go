@@ -209,17 +209,6 @@ func TestALeaderWaitsForTheVotersThatElectedItFromDisksThatAreCutShort(t *testin
 	})
 }
 
-// takeState installs a source's state as it is, as a node does where nothing commits. It tells whether that was any gain.
-func (w *world) takeState(p, source *process) bool {
-	store := source.disk.store.Clone()
-	base, err := source.ledger.Base(store.Size())
-	if err != nil || store.Size() <= max(1, p.status.Commit) {
-		return false
-	}
-	w.installState(p.machine, source.machine, base, store)
-	return true
-}
-
 // What n1 and n2 have lost includes a change of voters, so they wait to hear from the one that has left. A node
 // learns that from its directory, and fetches a snapshot.
 func TestDisksThatAreCutShortOfAChangeOfVotersResumeWithoutTheRetiree(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
@@ -27,6 +28,9 @@ func (w *world) fetchSnapshot(p *process) {
 	}
 	p.fetching = true
 	w.after(0, func() { w.input(p, p.AskSnapshot) })
+	if w.bucket != nil { // Without gaps, the log must end every standstill by itself.
+		w.watchStandstill(p)
+	}
 	w.after(w.upTo(400*ms), func() {
 		if p.fetching = false; w.running(p.id) != p {
 			return
@@ -40,6 +44,30 @@ func (w *world) fetchSnapshot(p *process) {
 			}
 		}
 	})
+}
+
+// standstill is how long a node waits for a snapshot point to commit.
+const standstill = time.Second
+
+// watchStandstill takes a peer's state if nothing commits for a while, since no snapshot point can commit then either.
+func (w *world) watchStandstill(p *process) {
+	before := w.held
+	w.after(standstill, func() {
+		if w.held == before && w.running(p.id) == p {
+			_ = slices.ContainsFunc(w.sources(p), func(source *process) bool { return w.takeState(p, source) })
+		}
+	})
+}
+
+// takeState installs a source's state as it is, as a node does where nothing commits. It tells whether that was any gain.
+func (w *world) takeState(p, source *process) bool {
+	store := source.disk.store.Clone()
+	base, err := source.ledger.Base(store.Size())
+	if err != nil || store.Size() <= max(1, p.status.Commit) {
+		return false
+	}
+	w.installState(p.machine, source.machine, base, store)
+	return true
 }
 
 func (w *world) install(m, source *machine, base *ledger.Stretch) {
@@ -74,9 +102,12 @@ func (w *world) keepHistory(p *process) {
 
 func (w *world) fill(p, source *process) bool {
 	for _, hole := range p.ledger.Missing() {
+		if len(w.lost) > 0 { // The losses are all that lies before the end of the last.
+			hole.First = max(hole.First, w.lost[len(w.lost)-1].End)
+		}
 		// The stretch is proved against a tree whose root both nodes know.
 		size := min(p.ledger.Committed(), source.ledger.Committed())
-		if _, err := p.ledger.RootAt(size); err != nil || size < hole.End {
+		if _, err := p.ledger.RootAt(size); err != nil || size < hole.End || hole.First >= hole.End {
 			continue
 		}
 		stretch, err := source.ledger.Extract(hole, 8000)

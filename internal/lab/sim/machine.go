@@ -101,6 +101,7 @@ func (w *world) start(m *machine) {
 	if p.ledger.Damaged() && !m.rotten {
 		fail("crash-is-no-damage", "%s finds its ledger damaged", m.name)
 	}
+	w.recallGaps(p.ledger)
 	p.state = state.NewInMemory(w.consortium.Genesis, m.disk.store)
 
 	config := replica.Config{

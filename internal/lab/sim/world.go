@@ -104,6 +104,7 @@ type world struct {
 	network
 	clients
 	checker
+	gaps
 
 	now             time.Duration
 	agenda          agenda

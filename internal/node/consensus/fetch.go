@@ -88,7 +88,10 @@ func (r *replicator) fetched(now head, f Fetch, loaded Loaded) {
 		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
 		r.host.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After, Probe: true})
 	}
-	if p.failedLoads++; p.failedLoads == lackingAfter {
+	if p.failedLoads++; p.failedLoads == 1 && r.log.Whole() {
+		p.failedLoads = lackingAfter // The entries are in a bucket or lost for good, so no repair will come.
+	}
+	if p.failedLoads == lackingAfter {
 		r.host.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
 	}
 }

@@ -65,9 +65,12 @@ func stuckOnSlowDisks(f *Facts, m *Memory) Decision {
 }
 
 // stuckOnHole is for a commit that waits for a voter that the leader cannot feed, while an heir could. That is quicker than a snapshot.
+//
+// A whole leader stays, and sends the voter for a snapshot. What it cannot read is in its bucket or lost for good, and the same may
+// hold for any whole heir. Those would pass the lead round for ever, and no term would last until the voter is sent.
 func stuckOnHole(f *Facts, m *Memory) Decision {
 	couldFeed := func(_ *Facts, v *Voter) bool { return v.Whole && !v.Unreadable }
-	if f.Awaited == 0 || !f.mayPass(m, ToUnstick) || len(those(f.Voters, func(v *Voter) bool { return v.Unreadable })) == 0 ||
+	if f.Whole || f.Awaited == 0 || !f.mayPass(m, ToUnstick) || len(those(f.Voters, func(v *Voter) bool { return v.Unreadable })) == 0 ||
 		!f.hasHeir(couldFeed) || f.quorum(withLeader, func(v *Voter) bool { return v.MaySign && !v.Unreadable }) {
 		return Decision{}
 	}
