@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -79,9 +80,11 @@ func parseTable(text []byte) (lines []tableLine, err error) {
 		}
 		line.number, _ = records.FieldPos(0)
 		line.number += h.line
-		// Spreadsheets may drop empty cells from a line's end. Without its line end too, bank1:c1 may be what is left of bank1:c17.
-		if len(cells) < len(h.columns) && int(records.InputOffset()) == len(body) && !bytes.HasSuffix(body, []byte("\n")) {
-			line.fault = errors.New("the line has too few cells and no line end, so the manifest may have been cut short")
+		if slices.ContainsFunc(cells, swallowsLine) {
+			return nil, fmt.Errorf("line %d: a quotation mark makes one cell of the bills' lines below it: remove it, or close it on its own line", line.number)
+		}
+		if int(records.InputOffset()) == len(body) {
+			line.fault = cmp.Or(h.checkLastLine(cells, body[len(body)-1]), line.fault)
 		}
 		lines = append(lines, line)
 	}
@@ -101,6 +104,7 @@ type header struct {
 }
 
 func findHeader(text []byte) (h header, body []byte, err error) {
+	var title [][]byte
 	for h.line = 1; h.line <= headerWithin; h.line++ {
 		var line []byte
 		line, text, _ = bytes.Cut(text, []byte("\n"))
@@ -110,10 +114,13 @@ func findHeader(text []byte) (h header, body []byte, err error) {
 				names[i] = strings.TrimSpace(names[i])
 			}
 			if slices.Contains(names, columnNames[fileColumn]) && slices.Contains(names, columnNames[checksumColumn]) {
-				h.columns, err = columnsOf(names)
-				return h, text, err
+				if h.columns, err = columnsOf(names); err != nil {
+					return h, nil, err
+				}
+				return h, text, h.checkTop(title, line)
 			}
 		}
+		title = append(title, line)
 	}
 	return h, nil, errNoHeader
 }
