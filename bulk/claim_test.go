@@ -29,7 +29,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// whole returns a whole transport document on one line, which is plainly to bearer.
+// whole returns a whole transport document on one line, which is to order and names nobody.
 func whole(number string) string {
 	return strings.NewReplacer("TWL-2027-000117", number, "\n", "").Replace(string(must(os.ReadFile("../samples/bill.json"))))
 }

@@ -59,7 +59,7 @@ func FuzzLine(f *testing.F) {
 		if !slices.ContainsFunc(numbers, func(number string) bool { return sameNumber(number, item.Bill.Number) }) {
 			t.Fatalf("%q has the number %q, but would claim %q if it were at fault", line, item.Bill.Number, numbers)
 		}
-		if b := item.Bill; b.File == nil || b.Holder.IsZero() || b.Number == "" || b.Endorsee.IsZero() && !b.Blank && (b.Straight || !b.File.DCSA) {
+		if b := item.Bill; b.File == nil || b.Holder.IsZero() || b.Number == "" || b.Endorsee.IsZero() && !b.Blank {
 			t.Fatalf("%q gives %+v", line, b)
 		}
 	})

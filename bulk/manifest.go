@@ -67,8 +67,6 @@ func relativeTo(folder, file string) string {
 	return filepath.Join(folder, file)
 }
 
-var errNotBlank = errors.New("the line says that the bill is not blank, but neither it nor the document names an endorsee: name one")
-
 func (r *reader) readListed(item *Item, line tableLine, path string) error {
 	terms, title, err := line.terms(r.Defaults)
 	item.Bill.Number, _ = trade.NormalizeNumber(terms.Number)
@@ -93,11 +91,7 @@ func (r *reader) readListed(item *Item, line tableLine, path string) error {
 	if file.Checksum != item.checksum {
 		return fmt.Errorf("%s has changed since it was listed, and its checksum is now %v: if it is whole and right, plan it again", name, file.Checksum)
 	}
-	err = item.complete(file, terms, title)
-	if err == nil && line.row[blankColumn] != "" && !terms.Blank && item.Bill.Endorsee.IsZero() {
-		return errNotBlank
-	}
-	return err
+	return item.complete(file, terms, title)
 }
 
 // inItsSpelling finds a file whose name writes "é" in the other of Unicode's two ways, as it may after a stay on macOS.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 )
 
@@ -75,14 +76,14 @@ func TestAPlanSpellsOutEachTitle(t *testing.T) {
 		"a.json": whole("A1"), "b.json": endorsed("B1"), "c.json": strings.NewReplacer("endorsee", "consignee", `"isToOrder": true`, `"isToOrder": false`).Replace(endorsed("C1")),
 		"d.json": strings.Replace(whole("D1"), `"shipper":`, `"endorsee":`, 1), "e.json": `{"transportDocumentReference": "A1", "bookingStatus": "x"}`,
 	})
-	for _, defaults := range []Terms{held, heldBlank} {
+	for defaults, first := range map[Terms]string{held: "A1,bank1,,,,true", heldBlank: "A1,bank1,,,yes,false"} {
 		manifest := filepath.Join(t.TempDir(), "manifest.csv")
 		must(Plan{Folder: folder, Defaults: defaults}.Write(manifest))
 		var got []string
 		for _, line := range must(parseTable(entry.FileText(must(os.ReadFile(manifest))))) {
 			got = append(got, fmt.Sprint(line.row[numberColumn], ",", strings.Join(line.row[holderColumn:noteColumn], ","), ",", line.row[noteColumn] != ""))
 		}
-		if want := []string{"A1,bank1,,,yes,false", "B1,bank1,,bank2:c,,false", "C1,bank1,bank2:c,,,false", "D1,bank1,,,,true"}; !slices.Equal(got, want) {
+		if want := []string{first, "B1,bank1,,bank2:c,,false", "C1,bank1,bank2:c,,,false", "D1,bank1,,,,true"}; !slices.Equal(got, want) {
 			t.Errorf("with %+v: got %q", defaults, got)
 		}
 		if _, err := (Plan{Folder: folder}).Write(manifest); !errors.Is(err, fs.ErrExist) {
@@ -129,25 +130,41 @@ func TestAManifestIsTheSameHoweverItIsSaved(t *testing.T) {
 	}
 }
 
+// lastCell makes a manifest that ends in a cell of that column, with no line end.
+func lastCell(column, cell string) func(string) string {
+	return func(text string) string {
+		return fmt.Sprintf("number,file,checksum,%s\n\nA,a.pdf,%s,%s", column, checksumText.FindString(text), cell)
+	}
+}
+
 func TestASlipInAManifestIsNamed(t *testing.T) {
 	for want, slip := range map[string]func(string) string{
-		`unknown column "consigne"`:                   replacing("consignee", "consigne"),
-		`column "holder" twice`:                       replacing("note", "holder"),
-		"no header names":                             replacing("checksum", "sum"),
-		"line 3: extraneous or missing":               replacing("B1", `"B1`),
-		"line 3: the file \"\\xe9.pdf\" is not UTF-8": replacing("é", "\xe9"),
-		"line 3: the number \"1.23E+11\"":             replacing("B1", "1.23E+11"),
-		"line 3: the line has too few cells":          replacing("bank2,,,\n", "bank"),
-		"line 3: \"x\" stands under no":               replacing("bank2,,,", "bank2,,,,x"),
-		"line 3: a blank bill has no":                 replacing("bank2,,,", "bank2,,yes,"),
-		"line 3: the consignee":                       replacing("bank2", "Bank 2"),
-		"line 2: the file does not give the":          replacing("yes", ""),
-		`line 2: blank is "ja"`:                       replacing("yes", "ja"),
-		"line 2: é.pdf has changed":                   replacing("a.pdf", "é.pdf"),
-		"line 2: the checksum":                        replacing(".pdf,", ".pdf,0"),
-		"line 2: line 3 has the number B1":            replacing("'007", "b1"),
-		`line 2: the number "7" looks`:                replacing("'007,a.pdf", "7,007.pdf"),
-		"true bank2 3":                                replacing("note", "version", "bank2,,,", "bank2,,,3"),
+		`unknown column "consigne"`:                          replacing("consignee", "consigne"),
+		`column "holder" twice`:                              replacing("note", "holder"),
+		"no header names":                                    replacing("checksum", "sum"),
+		"line 3: extraneous or missing":                      replacing("B1", `"B1`),
+		"line 3: the file \"\\xe9.pdf\" is not UTF-8":        replacing("é", "\xe9"),
+		"line 3: the number \"1.23E+11\"":                    replacing("B1", "1.23E+11"),
+		"line 3: the line has too few cells":                 replacing("bank2,,,\n", "bank"),
+		"line 3: the manifest stops in this line's holder":   lastCell("holder", "bank2:c1"),
+		"line 3: the manifest stops in this line's endorsee": lastCell("endorsee", ""),
+		"line 1 looks like a bill's": func(text string) string {
+			lines := strings.SplitAfter(text, "\n")
+			return lines[1] + lines[0] + lines[2]
+		},
+		"line 2 looks like a bill's":              func(text string) string { return "Voyage 7\nC1,c.pdf,,bank1,,,yes,\n" + text },
+		"line 2: a quotation mark makes one cell": replacing(",\n", ",\"\n"),
+		"line 1 holds both the header and a bill": func(text string) string { return strings.Replace(text, "\n", "\r", 2) },
+		"line 3: \"x\" stands under no":           replacing("bank2,,,", "bank2,,,,x"),
+		"line 3: a blank bill has no":             replacing("bank2,,,", "bank2,,yes,"),
+		"line 3: the consignee":                   replacing("bank2", "Bank 2"),
+		"line 2: the file does not give the":      replacing("yes", ""),
+		`line 2: blank is "ja"`:                   replacing("yes", "ja"),
+		"line 2: é.pdf has changed":               replacing("a.pdf", "é.pdf"),
+		"line 2: the checksum":                    replacing(".pdf,", ".pdf,0"),
+		"line 2: line 3 has the number B1":        replacing("'007", "b1"),
+		`line 2: the number "7" looks`:            replacing("'007,a.pdf", "7,007.pdf"),
+		"true bank2 3":                            replacing("note", "version", "bank2,,,", "bank2,,,3"),
 	} {
 		if got := outcomes(t, twoBills, slip); !strings.Contains(got, want) {
 			t.Errorf("got %q, want %q", got, want)
@@ -166,7 +183,7 @@ func TestASpreadsheetTakesNoCellForAValue(t *testing.T) {
 	}
 	folder := folderOf(t, map[string]string{"=cmd|' x'!A1.json": whole("=1+1")})
 	manifest := filepath.Join(folder, "manifest.csv")
-	must(Plan{Folder: folder, Defaults: held}.Write(manifest))
+	must(Plan{Folder: folder, Defaults: heldBlank}.Write(manifest))
 	if text := string(must(os.ReadFile(manifest))); !strings.Contains(text, "\n'=1+1,'=cmd|") {
 		t.Errorf("the manifest is %q", text)
 	}
@@ -185,9 +202,9 @@ func TestAFileThatChangesAfterItIsReadIsNotTaken(t *testing.T) {
 	}
 	manifest, began := filepath.Join(t.TempDir(), "manifest.csv"), time.Now()
 	for name, items := range map[string][]*Item{
-		"a plan":     must(Plan{Folder: folder, Pattern: "*.json", Defaults: held, Progress: grow}.Write(manifest)),
-		"a folder":   slices.Collect(must(Source{Path: folder, Defaults: held, Progress: grow}.Read())),
-		"JSON Lines": slices.Collect(must(Source{Path: filepath.Join(folder, "lines"), Defaults: held, Progress: grow}.Read())),
+		"a plan":     must(Plan{Folder: folder, Pattern: "*.json", Defaults: heldBlank, Progress: grow}.Write(manifest)),
+		"a folder":   slices.Collect(must(Source{Path: folder, Defaults: heldBlank, Progress: grow}.Read())),
+		"JSON Lines": slices.Collect(must(Source{Path: filepath.Join(folder, "lines"), Defaults: heldBlank, Progress: grow}.Read())),
 	} {
 		if !errors.Is(items[0].Err, ErrChanging) {
 			t.Errorf("%s: %v", name, items[0].Err)
@@ -203,9 +220,9 @@ func TestAFileThatChangesAfterItIsReadIsNotTaken(t *testing.T) {
 
 func TestALineThatSaysNoToBlankDoesNotGoToBearer(t *testing.T) {
 	manifest := filepath.Join(t.TempDir(), "manifest.csv")
-	must(Plan{Folder: folderOf(t, map[string]string{"A.json": whole("A")}), Defaults: held}.Write(manifest))
+	must(Plan{Folder: folderOf(t, map[string]string{"A.json": whole("A")}), Defaults: heldBlank}.Write(manifest))
 	text := string(must(os.ReadFile(manifest)))
-	for cells, want := range map[string]error{",no,": errNotBlank, ",FALSE,": errNotBlank, "bank2,no,": nil, ",,": nil} {
+	for cells, want := range map[string]error{",no,": errPartOfTitle, ",FALSE,": errPartOfTitle, "bank2,no,": nil, ",,": client.ErrNoTitle} {
 		write(t, manifest, strings.Replace(text, ",yes,", cells, 1))
 		if item := slices.Collect(must(Source{Path: manifest}.Read()))[0]; !errors.Is(item.Err, want) {
 			t.Errorf("%s gives %+v", cells, item)

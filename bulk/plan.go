@@ -121,7 +121,7 @@ func (p Plan) read(r *reader, item *Item, path string) (err error) {
 		return fmt.Errorf("a manifest cannot hold the name %q: rename the file", name)
 	}
 	item.checksum = file.Checksum
-	terms.Blank = terms.Blank && !speaksAgainstBlank(file)
+	terms.Blank = terms.Blank && againstBlank(file) == nil
 	if err = item.complete(file, terms, byDefault); p.Pattern != "" && errors.Is(err, client.ErrNoNumber) {
 		return errors.New("the name holds more than letters, digits, - and _, as a copy's does: delete the line, or type its number")
 	}
@@ -139,9 +139,7 @@ func (p Plan) rowOf(item *Item, path string) (cells row) {
 	if !item.mayBeSaved() { // The title is then the caller's, or nobody's.
 		title := p.Defaults
 		bill.Holder, bill.Endorsee, bill.Straight = cmp.Or(bill.Holder, title.Holder), cmp.Or(title.Consignee, title.Endorsee), !title.Consignee.IsZero()
-		bill.Blank = title.Blank && bill.File != nil && !speaksAgainstBlank(bill.File)
-	} else {
-		bill.Blank = bill.Endorsee.IsZero()
+		bill.Blank = title.Blank && bill.File != nil && againstBlank(bill.File) == nil
 	}
 	cells[numberColumn], cells[fileColumn], cells[holderColumn] = bill.Number, strings.ToValidUTF8(path, "\ufffd"), bill.Holder.String()
 	switch {

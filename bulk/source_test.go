@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/trade"
 )
 
 func readLines(t *testing.T, text string) ([]*Item, error) {
@@ -51,5 +54,22 @@ func TestLinesThatShareANumberAreAllRefused(t *testing.T) {
 		if (item.Err == nil) != (wants[i] == "") || item.Err != nil && !strings.Contains(item.Err.Error(), wants[i]) {
 			t.Errorf("%s: got %v, want %q", item.Place, item.Err, wants[i])
 		}
+	}
+}
+
+func TestALineThatNamesNobodyDoesNotTurnAnEndorseeIntoBearer(t *testing.T) {
+	defaults := Terms{Holder: held.Holder, Endorsee: trade.Party{Member: "bank2"}}
+	for _, field := range []string{`"blank": false`, `"blank": null`, `"straight": false`, `"endorsee": null`, `"consignee": ""`} {
+		folder := folderOf(t, map[string]string{"A.json": whole("A"), "lines": `{"file": "A.json", ` + field + `}`})
+		if item := slices.Collect(must(Source{Path: filepath.Join(folder, "lines"), Defaults: defaults}.Read()))[0]; item.mayBeSaved() {
+			t.Errorf("%s gives %+v, %v", field, item.Bill, item.Err)
+		}
+	}
+}
+
+func TestBlankForAllPassesByADocumentThatMayNameItsTitle(t *testing.T) {
+	items, err := readLines(t, whole("A")+"\n"+strings.Replace(whole("B"), "{", `{"displayedToOrderText": ["NORDBANK AG"],`, 1))
+	if err != nil || items[0].Err != nil || !errors.Is(items[1].Err, errBlankByDefault) {
+		t.Errorf("got %v, %v and %v", err, items[0].Err, items[1].Err)
 	}
 }

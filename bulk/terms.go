@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"errors"
+	"fmt"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
@@ -43,17 +44,29 @@ const (
 )
 
 // errBlankByDefault keeps one flag, meant for the documents that name nobody, from sending a whole voyage to bearer.
-var errBlankByDefault = errors.New("the document is straight, or names a consignee or an endorsee, so only its own line in a manifest or in JSON Lines can make it blank")
+var errBlankByDefault = errors.New("only its own line in a manifest or in JSON Lines can make it blank")
 
-func speaksAgainstBlank(file *document.Document) bool {
-	return file.NamesTitle() || file.Waybill || file.ToOrder != nil && !*file.ToOrder
+// againstBlank returns why a default may not make a document blank, or nil.
+func againstBlank(file *document.Document) error {
+	switch {
+	case file.NamesTitle() || file.Waybill || file.ToOrder != nil && !*file.ToOrder:
+		return fmt.Errorf("the document is straight, or names a consignee or an endorsee, so %w", errBlankByDefault)
+	case file.Doubt != "":
+		return fmt.Errorf("the document's field %.200q may say who has the title, so %w", file.Doubt, errBlankByDefault)
+	}
+	return nil
 }
+
+// errPartOfTitle takes the place of client.ErrNoTitle, whose cure is a default.
+var errPartOfTitle = errors.New("the line gives a part of the title, so no default applies to it: name its endorsee or consignee there, or say that it is blank")
 
 // complete gives an item its bill.
 func (item *Item) complete(file *document.Document, terms Terms, title titleSource) error {
 	item.Bill, item.Err = terms.Bill(file)
-	if terms.Blank && title == byDefault && speaksAgainstBlank(file) {
-		item.object(errBlankByDefault)
+	if objection := againstBlank(file); objection != nil && terms.Blank && title == byDefault {
+		item.object(objection)
+	} else if title == byItsLine && errors.Is(item.Err, client.ErrNoTitle) {
+		item.Err = errPartOfTitle
 	}
 	return item.Err
 }

@@ -36,7 +36,9 @@ type Action struct {
 	ForApproval bool
 
 	memory versionMemory
-	Blank  bool // an issue to bearer, as in NewBill
+	Blank  bool // an issue or an endorsement to bearer; see InBlank
+	// PossessionOnly lets an offer be made, or taken, though its recipient does not get the title.
+	PossessionOnly bool
 }
 
 // Done is an action that has been saved.

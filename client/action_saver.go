@@ -140,6 +140,8 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 		return "", errBothBases
 	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
 		return "", errNoFile
+	case a.Op == trade.OpEndorse && a.Endorsee.IsZero() != a.Blank:
+		return "", errEndorseeOrBlank
 	}
 	if a.Op == trade.OpOffer && a.LapseMillis == 0 {
 		LapsingAfter(DefaultOfferTime)(a)

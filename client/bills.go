@@ -62,14 +62,18 @@ func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option)
 func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
 	answersSurrender := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
 	lacksParty := answersSurrender || (e.Op == trade.OpTake || e.Op == trade.OpPaid) && e.Holder.IsZero()
-	if a.HasVersion && !lacksParty {
+	mayStrand := !a.PossessionOnly && (e.Op == trade.OpTake || e.Op == trade.OpOffer && !e.Offer.Endorse)
+	if a.HasVersion && !lacksParty && !mayStrand {
 		return nil
 	}
 	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
 	if err != nil {
 		return unread(a, err)
 	}
-	if err := buildOn(a, e, &bill.History, bill.Position); err != nil || !lacksParty {
+	if err = buildOn(a, e, &bill.History, bill.Position); err == nil && mayStrand {
+		err = s.checkTitlePasses(e, bill)
+	}
+	if err != nil || !lacksParty {
 		return err
 	}
 	if answersSurrender {
@@ -84,6 +88,11 @@ func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Even
 func (c *Client) Transfer(ctx context.Context, id string, to trade.Party, options ...Option) (*Done, error) {
 	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpTransfer, Document: id, Holder: to}}, options...)
 }
+
+var errEndorseeOrBlank = errors.New("an endorsement either names its endorsee, or is made InBlank")
+
+// InBlank makes an endorsement to bearer. An endorsee that was merely left out does not.
+func InBlank() Option { return func(a *Action) { a.Blank = true } }
 
 // Endorse endorses a to-order bill, and may transfer it too.
 func (c *Client) Endorse(ctx context.Context, id string, e trade.Endorsement, options ...Option) (*Done, error) {

@@ -21,7 +21,7 @@ type NewBill struct {
 	Straight bool
 	Holder   trade.Party
 	Endorsee trade.Party // the consignee of a straight bill
-	// Blank issues it to bearer. Without it, only a DCSA transport document that plainly says so goes to bearer.
+	// Blank issues it to bearer. Nothing else does, whatever the document says.
 	Blank bool
 }
 
@@ -108,7 +108,8 @@ func (b *NewBill) takeHolder(file *document.Document) error {
 	return nil
 }
 
-// takeTitle is the one place where a bill can go to bearer unasked: at its end, when nothing else can be meant.
+// takeTitle takes a title from a document only if that names a member. A document that seems to name nobody may
+// do so in free text, in any language, so its silence never makes a bill blank.
 func (b *NewBill) takeTitle(file *document.Document) error {
 	switch {
 	case b.Blank && !b.Endorsee.IsZero():
@@ -132,6 +133,8 @@ func (b *NewBill) takeTitle(file *document.Document) error {
 		return fmt.Errorf("the document's field %.200q may say who has the title, and is not read: %w", file.Doubt, ErrNoTitle)
 	case b.Straight && member.IsZero():
 		return fmt.Errorf("the bill is straight, but has no consignee: %w", ErrNoTitle)
+	case member.IsZero():
+		return fmt.Errorf("the document is to order, and names no member as its endorsee: %w", ErrNoTitle)
 	}
 	b.Endorsee = member
 	return nil

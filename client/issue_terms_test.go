@@ -35,8 +35,8 @@ func TestTermsOfAnIssue(t *testing.T) {
 		given client.NewBill
 		want  string // the holder, whether it is straight and the endorsee; or a part of the error
 	}{
-		{naming("true", "shipper", `{"partyName": "Ebb"}`), held, "bank1 false ."},
-		{naming("true", "endorsee", `null`), held, "bank1 false ."},
+		{naming("true", "shipper", `{"partyName": "Ebb"}`), held, "names no member as its endorsee"},
+		{naming("true", "endorsee", `null`), held, "names no member as its endorsee"},
 		{naming("true", "endorsee", coded("bank2:c")), held, "bank1 false bank2:c."},
 		{naming("false", "consignee", coded("bank2")), held, "bank1 true bank2."},
 		{naming("null", "consignee", coded("bank2")), held, "lacks isToOrder"},
@@ -51,6 +51,9 @@ func TestTermsOfAnIssue(t *testing.T) {
 		{naming("false", "consignee", coded("bank2")+`, "endorsee": `+coded("bank3")), held, "names its endorsee"},
 		{naming("false", "endorsee", coded("bank3")+`, "consignee": `+coded("bank2")), client.NewBill{Holder: bank1, Endorsee: trade.Party{Member: "bank2"}}, "bank1 true bank2."},
 		{naming("true", "consignee", coded("bank2")), client.NewBill{Holder: bank1, Endorsee: bank3}, "names bank2 as its consignee"},
+		{dcsa(`"carrierClauses": ["凭北方银行指示"]`), held, "names no member as its endorsee"},
+		{dcsa(""), client.NewBill{Holder: bank1, Blank: true}, "bank1 false ."},
+		{dcsa(`"isElectronic": false`), client.NewBill{Holder: bank1, Blank: true}, "a paper document"},
 		{dcsa(`"isToOrder": false`), held, "no consignee"},
 		{dcsa(`"transportDocumentTypeCode": "SWB", "isToOrder": false`), client.NewBill{Holder: bank1, Endorsee: bank3}, "bank1 true bank3."},
 		{dcsa(`"transportDocumentTypeCode": "SWB", "isToOrder": false`), client.NewBill{Holder: bank1, Blank: true}, "sea waybill"},
@@ -59,7 +62,7 @@ func TestTermsOfAnIssue(t *testing.T) {
 		{dcsa(`"holder": "Bank 2"`), held, "not MEMBER"},
 		{dcsa(`"holder": 2`), held, "not MEMBER"},
 		{`{"issueTo": ` + coded("bank4") + `, "document": ` + naming("false", "consignee", coded("bank2")) + `}`, client.NewBill{}, "bank4 true bank2."},
-		{`{"issueTo": ` + coded("bank4") + `, "document": ` + dcsa("") + `}`, held, "names bank4 as its holder"},
+		{`{"issueTo": ` + coded("bank4") + `, "document": ` + dcsa("") + `}`, client.NewBill{Holder: bank1, Blank: true}, "names bank4 as its holder"},
 		{dcsa(`"displayedToOrderText": ["TO ORDER OF SHIPPER"]`), held, "displayedToOrderText"},
 		{dcsa(`"displayedToOrderText": ["TO ORDER"]`), client.NewBill{Holder: bank1, Blank: true}, "bank1 false ."},
 		{naming("false", "consignee", coded("bank2")+`, "onBehalfOfConsignee": {"partyName": "Flood"}`), held, "onBehalfOfConsignee"},

@@ -20,6 +20,26 @@ func LapsingAfter(d time.Duration) Option {
 	}
 }
 
+// RuleTitleStays is the rule of a wrong call: an offer would pass a bill without its title, and PossessionOnly was not given.
+const RuleTitleStays = "title-stays"
+
+// PossessionOnly lets an offer be made, or taken, though its recipient will be unable to surrender the bill.
+func PossessionOnly() Option { return func(a *Action) { a.PossessionOnly = true } }
+
+// checkTitlePasses stops an offer or a take after which the recipient would hold a bill that is due to another.
+// It leaves a repeat to get its receipt, and an event that is wrong in other ways to the rules.
+func (s actionSaver) checkTitlePasses(e *trade.Event, bill *Bill) error {
+	terms, by := e.Offer, bill.Holder
+	if e.Op == trade.OpTake {
+		terms, by = bill.Offer.OfferTerms, bill.Offer.To
+	}
+	if e.Version != bill.Version || by.Member != s.actor(e) || terms.Endorse || bill.Endorsee.IsZero() || bill.Endorsee == terms.To {
+		return nil
+	}
+	return errorf(WrongCall, RuleTitleStays, "bill %s is %s, and the offer does not endorse it, so %v would hold it without the title and could not surrender it: "+
+		"if that is meant, say that only possession passes", bill.ID, bill.Title(), terms.To)
+}
+
 // OfferUntil returns the last moment of the offer that the action has made, or 0 if it is another event.
 func (d *Done) OfferUntil() entry.Time {
 	if d.Event.Op != trade.OpOffer {

@@ -90,7 +90,7 @@ func (d *Document) readCited(whole canonical.Span, o object) error {
 	d.addOwn(o)
 	d.Unfit, d.Lacks = cmp.Or(otherMessageIn(whole, o), d.Unfit), o.lacking()
 	if d.DCSA = len(d.Lacks) == 0; d.DCSA {
-		d.Doubt = doubtIn(o, d.NamesTitle())
+		d.Doubt = doubtIn(o)
 	}
 	return nil
 }
@@ -103,9 +103,11 @@ func (d *Document) readTerms(o object) {
 	d.addTitle(objectOf(o["documentParties"]))
 	d.addListed(o["documentParties"])
 	d.Waybill = d.Waybill || codeOf(o["transportDocumentTypeCode"]) == waybill
-	switch status := codeOf(o["transportDocumentStatus"]); {
+	switch status, electronic := codeOf(o["transportDocumentStatus"]), o["isElectronic"]; {
 	case status == "VOIDED" || strings.Contains(status, "SURRENDER"):
 		d.Unfit = fmt.Errorf("the document's transportDocumentStatus is %.80q, so it cannot be issued", status)
+	case !isEmpty(electronic) && electronic.Value.Kind() != 't':
+		d.Unfit = fmt.Errorf("the document's isElectronic is %.80s, and not true: issuing a paper document here would give its goods a second title", electronic.Value)
 	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
 		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 // This file finds where a transport document may say more of its title than isToOrder, its consignee and its endorsee do.
-// A needless doubt costs its caller a flag, and a missed one can give cargo away. So whatever is not known to be harmless is a doubt.
+// A doubt only makes a caller give the title for this very document. No list can be whole, so the lack of one never makes a bill blank.
 
 // ownFields may stand beside DCSA's, where a line of a bulk issue is its own document. They have no part in the title.
 var ownFields = setOf("number version")
 
 // doubtIn returns the path of the first field of a transport document that is not read and may bear on its title, or "".
-// A carrier's standard terms speak of "the consignee" on every bill, so they count only if the document names none.
-func doubtIn(document object, namesTitle bool) string {
+// A carrier's standard terms speak of "the consignee" on every bill, so they do not count.
+func doubtIn(document object) string {
 	for _, name := range document.names() {
 		switch value := document[name]; {
 		case name == "documentParties":
@@ -27,7 +27,7 @@ func doubtIn(document object, namesTitle bool) string {
 			}
 		case name == "transportDocumentStatus" && !issuableStatuses[codeOf(value)]:
 			return name
-		case name == "isToOrder", name == "termsAndConditions" && namesTitle, roleOf(name) != "", ownFields[name], isEmpty(value):
+		case name == "isToOrder", name == "termsAndConditions", roleOf(name) != "", ownFields[name], isEmpty(value):
 		case name == "transportDocumentTypeCode" && codeOf(value) != "BOL" && codeOf(value) != waybill,
 			!optional[name] && !isRequired(name), speaksOfTitle(value):
 			return name

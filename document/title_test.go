@@ -15,6 +15,8 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 	for terms, holds := range map[string]func(*Document) bool{
 		`"isToOrder": false`:                                      func(d *Document) bool { return d.ToOrder != nil && !*d.ToOrder },
 		`"transportDocumentTypeCode": "SWB"`:                      func(d *Document) bool { return d.Waybill },
+		`"isElectronic": false`:                                   func(d *Document) bool { return d.Unfit != nil },
+		`"isElectronic": "no"`:                                    func(d *Document) bool { return d.Unfit != nil },
 		`"transportDocumentStatus": "VOIDED"`:                     func(d *Document) bool { return d.Unfit != nil },
 		`"transportDocumentTypeCode": "SWB", "isToOrder": true`:   func(d *Document) bool { return d.Unfit != nil },
 		`"documentParties": {"consignee": {"partyName": "Nord"}}`: func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Role == Consignee },
@@ -71,7 +73,6 @@ func TestWhatIsNotReadOfATitleIsADoubt(t *testing.T) {
 		`"carrierClauses": ["CONSIGNED TO NORDLICHT"]`:                    "carrierClauses",
 		`"carrierClauses": ["Purchase order 7. To the ORDER of Ebb"]`:     "carrierClauses",
 		`"carrierClauses": ["To \u006frder of Ebb"]`:                      "carrierClauses",
-		`"termsAndConditions": "Non-negotiable"`:                          "termsAndConditions",
 		`"consignmentItems": [{"house": {"ConsigneeName": "Nordlicht"}}]`: "consignmentItems",
 		`"documentParties": {"onBehalfOfConsignee": {"partyName": "N"}}`:  "documentParties.onBehalfOfConsignee",
 		`"documentParties": {"receiver": {"partyName": "N"}}`:             "documentParties.receiver",

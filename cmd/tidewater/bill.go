@@ -53,14 +53,14 @@ func (a *app) endorseCommand() *cobra.Command {
 	e := a.event(trade.OpEndorse, "endorse ID (--to ENDORSEE | --blank)", "Pass on the title to a to-order bill that you hold")
 	e.partyFlag(&e.action.Endorsee, "to", "the endorsee, who may endorse it further")
 	e.Flags().BoolVar(&e.action.Named, "named", false, "to the endorsee alone and not to its order, which ends the chain")
-	blank := e.Flags().Bool("blank", false, "in blank: whoever holds it has the title")
+	e.Flags().BoolVar(&e.action.Blank, "blank", false, "in blank: whoever holds it has the title")
 	e.partyFlag(&e.action.Holder, "holder", "also transfer it to this holder")
 	transfer := e.Flags().Bool("transfer", false, "also transfer it to the endorsee")
 	for _, pair := range [][2]string{{"blank", "to"}, {"blank", "named"}, {"blank", "transfer"}, {"holder", "transfer"}} {
 		e.MarkFlagsMutuallyExclusive(pair[:]...)
 	}
 	e.complete = func([]string) error {
-		if e.action.Endorsee.IsZero() && !*blank {
+		if e.action.Endorsee.IsZero() && !e.action.Blank {
 			return wrongCall("name the endorsee with --to, or give --blank")
 		}
 		if *transfer {

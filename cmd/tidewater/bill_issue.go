@@ -15,7 +15,7 @@ func (a *app) billIssueCommand() *cobra.Command {
 	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from MANIFEST-FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
 	e.Args, e.read = cobra.NoArgs, bulk.ReadWhole
 	e.Long = `Issue a bill, or many, as their carrier. A whole DCSA transport document supplies its own number, and its title
-if it plainly says who has that. Any other file takes --number, and one of --consignee, --endorsee and --blank.
+if it names the member that has that. Otherwise give --number, and one of --consignee, --endorsee and --blank.
 Running a saved command again gives the first receipts. With --file, a void bill's number is issued again;
 --version 0 takes only a new number, as --from does.
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,12 +26,28 @@ func (a *app) offerCommands() []*cobra.Command {
 		client.LapsingAfter(*lasts)(&offer.action)
 		return nil
 	}
+	take := a.event(trade.OpTake, "take ID", "Take a bill that is offered to you; against payment, this binds you until the offer lapses")
+	possessionFlag(offer, "--endorse to pass the title too, or --possession-only")
+	possessionFlag(take, "--possession-only, or decline the offer")
+	offer.MarkFlagsMutuallyExclusive("endorse", "possession-only")
 	return []*cobra.Command{
-		offer.Command,
-		a.event(trade.OpTake, "take ID", "Take a bill that is offered to you; against payment, this binds you until the offer lapses").Command,
+		offer.Command, take.Command,
 		a.event(trade.OpDecline, "decline ID", "Turn down a bill that is offered to you").Command,
 		a.event(trade.OpRetract, "retract ID", "Take back your offer of a bill, unless it is against payment").Command,
 		a.event(trade.OpPaid, "paid ID", "Say that you have been paid, which gives the bill to the party that has taken your offer").Command,
 		a.event(trade.OpUnwind, "unwind ID", "Agree to end an offer against payment that has been taken; both sides must").Command,
+	}
+}
+
+// possessionFlag adds --possession-only, and a hint to the error that its lack can cause.
+func possessionFlag(e *event, hint string) {
+	e.Flags().BoolVar(&e.action.PossessionOnly, "possession-only", false, "accept that the recipient does not get the title, and so cannot surrender the bill")
+	save := e.RunE
+	e.RunE = func(cmd *cobra.Command, args []string) error {
+		err := save(cmd, args)
+		if cause, ok := errors.AsType[*client.Error](err); ok && cause.Rule == client.RuleTitleStays {
+			return fmt.Errorf("%w (use %s)", err, hint)
+		}
+		return err
 	}
 }

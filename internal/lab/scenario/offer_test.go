@@ -3,6 +3,9 @@ package scenario
 import (
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
 )
 
 func TestOffersAndPaper(t *testing.T) {
@@ -30,4 +33,26 @@ func TestOffersAndPaper(t *testing.T) {
 		shipper1 0 bill accept shipper1/B
 		bank2 1 bill show --file samples/cover.txt --proof issue.json => is on-paper
 		shipper1 1 bill issue --file samples/credit.txt --number B --holder bank2 --blank --version 6 => only once its bill is void`)
+}
+
+func TestNeitherSideLeavesATitleBehindUnasked(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.script(`
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --endorsee bank1
+		bank1 2 bill offer shipper1/TWL-2027-000117 --to bank2 --against-payment => without the title; --endorse
+		bank1 2 bill offer shipper1/TWL-2027-000117 --to bank2 --version 1 => without the title
+		bank1 0 bill offer shipper1/TWL-2027-000117 --to bank2 --possession-only
+		bank1 0 bill offer shipper1/TWL-2027-000117 --to bank2 --version 1 => Already saved
+		bank2 2 bill take shipper1/TWL-2027-000117 => without the title; decline
+		bank2 0 bill take shipper1/TWL-2027-000117 --possession-only
+		bank2 2 bill offer shipper1/TWL-2027-000117 --to bank3 => to the order of bank1
+		bank2 0 bill offer shipper1/TWL-2027-000117 --to bank1
+		bank1 0 bill take shipper1/TWL-2027-000117
+		bank1 0 bill offer shipper1/TWL-2027-000117 --to bank2 --endorse
+		bank2 0 bill take shipper1/TWL-2027-000117`)
+	holder := d.client("bank2")
+	_, err := holder.Endorse(t.Context(), "shipper1/TWL-2027-000117", trade.Endorsement{})
+	d.equal("an endorsement that names nobody", client.ResultOf(err), client.Refused)
+	must(holder.Endorse(t.Context(), "shipper1/TWL-2027-000117", trade.Endorsement{}, client.InBlank()))
 }

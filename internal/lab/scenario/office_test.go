@@ -57,7 +57,7 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 		shipper1 2 bill issue --from in/scan --holder bank1 --receipts in/scan => another folder
 		shipper1 0 bill plan --from in/scan --holder bank1 --blank --number-from-name '*.pdf' --out scan.csv => 2 ready
 		shipper1 0 bill issue --from scan.csv => shipper1/A1; shipper1/A-2; 2 saved
-		shipper1 0 bill issue --from samples/voyage.jsonl --holder bank1 => 3 saved`)
+		shipper1 0 bill issue --from samples/voyage.jsonl --holder bank1 --blank => 3 saved`)
 }
 
 // With no majority nothing is saved, and what each command then prints finishes its job exactly once.
@@ -70,7 +70,7 @@ func TestPrintedCommandRepeatsSafely(t *testing.T) {
 		t.Fatal(err)
 	}
 	var repeats []string
-	for _, arguments := range []string{`record put -- "it's" $'-a\\\n\e'`, "bill issue --file samples/bill.json --holder bank1", "bill issue --from V"} {
+	for _, arguments := range []string{`record put -- "it's" $'-a\\\n\e'`, "bill issue --file samples/bill.json --holder bank1 --blank", "bill issue --from V"} {
 		repeats = append(repeats, d.json("shipper1", "--timeout 1s "+arguments, 3).Repeat)
 	}
 	if err := d.Up(t.Context()); err != nil {
@@ -162,7 +162,7 @@ func TestFeedAndListsHaveNoGapOrRepeatAcrossFailover(t *testing.T) {
 func TestAnUnsetVariableSwitchesNothingOff(t *testing.T) {
 	d := newDesk(t)
 	d.script(`
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt r.json
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank --receipt r.json
 		shipper1 2 bill issue --from samples/voyage.jsonl --holder bank1 --endorsee '' => --endorsee is empty
 		bank1    2 verify r.json --file '' => --file is empty
 		bank1    2 verify r.json --anchor '' => --anchor is empty
@@ -173,7 +173,7 @@ func TestAnUnsetVariableSwitchesNothingOff(t *testing.T) {
 
 func TestHistoryKeepsTheSaltOfAReceiptThatItRenews(t *testing.T) {
 	d := newDesk(t)
-	issued := d.json("shipper1", "bill issue --file samples/bill.json --holder bank1 --receipt r.json", 0)
+	issued := d.json("shipper1", "bill issue --file samples/bill.json --holder bank1 --blank --receipt r.json", 0)
 	kept := fmt.Sprintf("kept/%d.json", issued.Position)
 	d.write(kept, d.read("r.json"))
 	d.shell("bank1", "tidewater bill history shipper1/TWL-2027-000117 --receipts kept", 0)

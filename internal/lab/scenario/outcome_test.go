@@ -72,7 +72,7 @@ func TestASavedWriteIsNotCalledRefusedWhenItsResultCannotBePrinted(t *testing.T)
 
 func TestAFileThatCannotBeReadIsNoVerdict(t *testing.T) {
 	newDesk(t).script(`
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt r.json
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank --receipt r.json
 		bank1    2 bill show --file missing.json --proof r.json => no such file
 		bank1    2 bill show --file samples/bill.json --proof missing.json => no such file
 		bank1    2 verify r.json --file samples/ => is a directory
@@ -101,7 +101,7 @@ func TestADocumentVerifiesUnderAnyName(t *testing.T) {
 
 func TestWhatWasTypedIsNotTakenForSomethingElse(t *testing.T) {
 	newDesk(t).script(`
-		shipper1 0 bill issue --file samples/bill.json --holder bank1
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank
 		bank1    2 bill transfer shipper1/TWL-2027-000117 --to bank2: => names no customer
 		bank1    0 credit issue --file samples/credit.txt --number C --beneficiary shipper2 --expiry 2037-04-30
 		bank1    2 credit amend bank1/C --file samples/cover.txt --amount 0.01 --original 20000000 => a billionth

@@ -29,14 +29,14 @@ func TestAFaultOfTheSurroundingsIsNoVerdict(t *testing.T) {
 	d := newDesk(t)
 	d.write("file", "")
 	d.script(`
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt r.json
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank --receipt r.json
 		bank1    0 record put k v
 		bank1    2 record get k --out missing/value
 		bank1    2 record get k --out .
 		bank1    3 record get k >/dev/full
 		bank1    2 anchor --out missing/anchor.json
 		bank1    2 export --out file/ledger
-		shipper1 2 bill issue --from samples/voyage.jsonl --holder bank1 --receipts file/receipts
+		shipper1 2 bill issue --from samples/voyage.jsonl --holder bank1 --blank --receipts file/receipts
 		bank1    0 export --out ledger`)
 	d.shell("bank1", "flock ledger tidewater export --out ledger", 3, "another export")
 	// A link to itself is there and cannot be read, even by root.
@@ -50,7 +50,7 @@ func TestAFaultOfTheSurroundingsIsNoVerdict(t *testing.T) {
 
 func TestReceiptsAsWindowsSavesThemOrSwapped(t *testing.T) {
 	d := newDesk(t)
-	d.shell("shipper1", "tidewater bill issue --file samples/bill.json --holder bank1 --receipt r.json", 0)
+	d.shell("shipper1", "tidewater bill issue --file samples/bill.json --holder bank1 --blank --receipt r.json", 0)
 	d.write("marked.json", "\ufeff"+d.read("r.json"))
 	d.write("genesis.json", "\ufeff"+string(d.Genesis.Marshal()))
 	d.shell("bank1", "iconv -t UTF-16 r.json >wide.json", 0)

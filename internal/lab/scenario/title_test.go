@@ -28,9 +28,9 @@ func TestABulkLineNamesItsOwnParties(t *testing.T) {
 
 	d.write("one.json", strings.Replace(d.transportDocument("E"), "{", `{"holder": "bank2",`, 1))
 	d.script(`
-		shipper1 1 bill issue --file one.json --holder bank1 => names bank2 as its holder
-		shipper1 0 bill issue --file one.json --dry-run => E to bank2
-		shipper1 0 bill issue --file one.json => Saved; to bank2`)
+		shipper1 1 bill issue --file one.json --blank --holder bank1 => names bank2 as its holder
+		shipper1 0 bill issue --file one.json --blank --dry-run => E to bank2
+		shipper1 0 bill issue --file one.json --blank => Saved; to bank2`)
 }
 
 // transportDocument returns a whole one that is plainly to bearer.
@@ -74,12 +74,12 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 	d.write("changed.json", request(strings.Replace(bill, "320 bags", "319 bags", 1)))
 	checksum := must(document.Parse([]byte(bill))).Checksum.String()
 	d.script(`
-		shipper1 0 bill issue --file request.json --holder bank1 --receipt r.json --json => ` + checksum + `
+		shipper1 0 bill issue --file request.json --holder bank1 --blank --receipt r.json --json => ` + checksum + `
 		bank1    0 verify r.json --file samples/bill.json => ` + checksum + `
 		bank1    0 verify r.json --file request.json => ` + checksum + `; rest of the request is not proved
 		bank1    1 verify r.json --file changed.json => not the document
 		bank1    0 bill show --file samples/bill.json --proof r.json => live document
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 => Already saved`)
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank => Already saved`)
 
 	// A bill that commits to its whole request still verifies, and its receipt can be had again.
 	d.write("old.json", request(d.transportDocument("OLD")))
@@ -88,7 +88,7 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 	d.write("old-receipt.json", string(done.Receipt().Marshal()))
 	d.script(`
 		bank1    0 verify old-receipt.json --file old.json => matches
-		shipper1 0 bill issue --file old.json --holder bank1 --receipt again.json => Already saved
+		shipper1 0 bill issue --file old.json --holder bank1 --blank --receipt again.json => Already saved
 		bank1    0 bill show --file old.json --proof again.json => live document`)
 	d.shell("bank1", fmt.Sprint("tidewater receipt ", done.Position, " --receipt bare.json && tidewater verify bare.json --file old.json"), 2, "true receipt", "not compared")
 }

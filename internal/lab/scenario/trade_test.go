@@ -68,8 +68,8 @@ func TestWholeTradeLeavesNoContentOnNodes(t *testing.T) {
 	secrets := []string{"Quirino", "QUIRINO", "Nordlicht", "NORDLICHT", "Slackwater", "Morning Ebb", "arabica", "ARABICA", "BRSSZ", "TWLU3054383", "148230,00", "148230.00",
 		"Neap Mutual", string(bill.Checksum[:]), bill.Checksum.String(), string(must(receipt.Parse([]byte(d.read("issue.json")))).Salt)}
 	if _, err := os.Stat(publishedSamples); err == nil {
-		d.script(`shipper3 0 bill issue --holder bank1 --file ` + filepath.Join(publishedSamples, "dcsa-td-dry.json") + ` => shipper3/62CD536BA8D34C469AFD
-			shipper3 1 bill issue --holder bank1 --file ` + filepath.Join(publishedSamples, "dcsa-issuance-request.json") + ` => has used version 0`)
+		d.script(`shipper3 0 bill issue --holder bank1 --blank --file ` + filepath.Join(publishedSamples, "dcsa-td-dry.json") + ` => shipper3/62CD536BA8D34C469AFD
+			shipper3 1 bill issue --holder bank1 --blank --file ` + filepath.Join(publishedSamples, "dcsa-issuance-request.json") + ` => has used version 0`)
 		secrets = append(secrets, "DCSA CTK", "Shoes - black", "Mediterranean Shipping", "You agree that this transport document")
 	}
 	if err := d.Stop(d.Nodes()...); err != nil {
@@ -104,12 +104,12 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 	// A second client of the member has its own folder and writer key, and the same salt secret.
 	d.shell("shipper1", "tidewater member key add second", 0)
 	d.script(strings.ReplaceAll(`
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt first.json => Saved
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank --receipt first.json => Saved
 		shipper1 0 bill issue --file windows.json --blank --holder bank1 --receipt again.json --as second => Already saved
 		shipper1 1 bill issue --file amended.json --blank --holder bank1 => is active
 		shipper1 1 bill issue --file bill.pdf --number ' twl-2027-000117' --blank --holder bank1 => is active
 		shipper1 1 bill issue --file bill.pdf --number 'TWL-2027-ООО117' --blank --holder bank1 => U+041E
-		shipper1 1 bill issue --file samples/bill.json --number OTHER --holder bank1 => transportDocumentReference
+		shipper1 1 bill issue --file samples/bill.json --number OTHER --holder bank1 --blank => transportDocumentReference
 		shipper1 1 bill issue --file samples/bill.json --holder bank1 --consignee bank2 => is to order
 		shipper1 1 bill issue --file twice.json --blank --holder bank1 => line 6: duplicate key "isToOrder"
 		shipper1 2 bill issue --file bill.pdf --blank --holder bank1 => --number
@@ -127,7 +127,7 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 		bank3    0 bill surrender $B --for amendment
 		shipper1 0 bill accept $B
 		bank2    1 bill show --file samples/bill.json --proof first.json --json => "state":"void"
-		shipper1 2 bill issue --file samples/bill.json --holder bank1 => is now void
+		shipper1 2 bill issue --file samples/bill.json --holder bank1 --blank => is now void
 		shipper1 1 bill issue --file amended.json --blank --holder bank4 => only to the party that surrendered it
 		shipper1 0 bill issue --file amended.json --blank --holder bank3 --receipt amended-receipt.json => Saved
 		shipper1 0 bill issue --file amended.json --blank --holder bank3 --as second => Already saved

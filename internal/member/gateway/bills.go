@@ -49,7 +49,7 @@ func (e *Endorsement) fill(a *client.Action) (*File, error) {
 	if e.To.IsZero() != e.Blank {
 		return nil, malformed(`an endorsement has either "to" or "blank": true`)
 	}
-	a.Endorsee, a.Named, a.Holder = e.To.Party, e.Named, e.Holder.Party
+	a.Endorsee, a.Blank, a.Named, a.Holder = e.To.Party, e.Blank, e.Named, e.Holder.Party
 	return e.Versioned.fill(a)
 }
 

@@ -97,7 +97,8 @@ func TestBearerMustBeAskedFor(t *testing.T) {
 	g.send(t, "/v1/bills/issue", cites).is(t, 400, "refused", "malformed", "number must be given")
 	plain, err := os.ReadFile("../../../samples/bill.json")
 	check(t, err)
-	g.ok(t, "/v1/bills/issue", object{"holder": "bank1", "file": file(string(plain))})
+	g.send(t, "/v1/bills/issue", object{"holder": "bank1", "file": file(string(plain))}).is(t, 400, "refused", "malformed", "names no member")
+	g.ok(t, "/v1/bills/issue", object{"holder": "bank1", "blank": true, "file": file(string(plain))})
 }
 
 func TestBehindAProxy(t *testing.T) {

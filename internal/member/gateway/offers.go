@@ -10,7 +10,7 @@ import (
 func offerRoutes() []*route {
 	return []*route{
 		event[NewOffer](trade.OpOffer, "offerBill", "Lock a bill that you hold, for another party to take."),
-		event[Versioned](trade.OpTake, "takeBill", "Take a bill that is offered to you. Against payment, this only binds you until the offer lapses."),
+		event[Taking](trade.OpTake, "takeBill", "Take a bill that is offered to you. Against payment, this only binds you until the offer lapses."),
 		event[Versioned](trade.OpDecline, "declineOffer", "Turn down a bill that is offered to you."),
 		event[Versioned](trade.OpRetract, "retractOffer", "Take back your offer of a bill, unless it is against payment."),
 		event[Versioned](trade.OpPaid, "billPaid", "Say that you have been paid, which gives the bill to the party that has taken your offer."),
@@ -23,12 +23,14 @@ type NewOffer struct {
 	Versioned
 	To             party  `json:"to" doc:"Who may take it: MEMBER or MEMBER:CUSTOMER."`
 	Endorse        bool   `json:"endorse,omitempty" doc:"Pass the title with the bill, to the recipient's order."`
+	PossessionOnly bool   `json:"possession_only,omitempty" doc:"Needed if the recipient does not get the title, and so cannot surrender the bill."`
 	AgainstPayment bool   `json:"against_payment,omitempty" doc:"Keep the bill until you say that you have been paid. You cannot retract such an offer."`
 	LapsesAfter    string `json:"lapses_after,omitempty" doc:"How long the offer lasts, such as 90m or 72h. The default is 24h, and the most is 2160h."`
 }
 
 func (o *NewOffer) fill(a *client.Action) (*File, error) {
 	a.Offer = trade.OfferTerms{To: o.To.Party, Endorse: o.Endorse, AgainstPayment: o.AgainstPayment}
+	a.PossessionOnly = o.PossessionOnly
 	if o.LapsesAfter != "" {
 		lasts, err := time.ParseDuration(o.LapsesAfter)
 		if err != nil {
@@ -37,4 +39,15 @@ func (o *NewOffer) fill(a *client.Action) (*File, error) {
 		client.LapsingAfter(lasts)(a)
 	}
 	return o.Versioned.fill(a)
+}
+
+// Taking takes an offer.
+type Taking struct {
+	Versioned
+	PossessionOnly bool `json:"possession_only,omitempty" doc:"Needed if you do not get the title, and so cannot surrender the bill."`
+}
+
+func (t *Taking) fill(a *client.Action) (*File, error) {
+	a.PossessionOnly = t.PossessionOnly
+	return t.Versioned.fill(a)
 }

@@ -13,11 +13,14 @@ func (w *world) offers(t *testing.T) {
 		version++
 		return w.twice(t, member, "/v1/bills/"+event, at(id, version, fields...))
 	}
-	plain, binding := object{"to": "shipper4:c7"}, object{"to": "shipper4:c7", "against_payment": true, "endorse": true, "lapses_after": "90m"}
+	plain, binding := object{"to": "shipper4:c7", "possession_only": true}, object{"to": "shipper4:c7", "against_payment": true, "endorse": true, "lapses_after": "90m"}
 	for _, lasts := range []string{"soon", "0s", "-1h", "2161h"} {
 		w.as("bank3").send(t, "/v1/bills/offer", at(id, 1, plain, object{"lapses_after": lasts})).is(t, 400, "refused", "malformed", "")
 	}
+	w.as("bank3").send(t, "/v1/bills/offer", at(id, 1, object{"to": plain["to"]})).is(t, 400, "refused", "title-stays", "without the title")
 	until := step("bank3", "offer", plain)["offer_until"]
+	w.as("shipper4").send(t, "/v1/bills/take", at(id, 2)).is(t, 400, "refused", "title-stays", "without the title")
+	w.as("shipper4").ok(t, "/v1/preview/bills/take", at(id, 2, object{"possession_only": true}))
 	expect(t, w.as("bank3").ok(t, "/v1/bills/show?id="+id, nil), object{"holder": "bank3", "offer": object{"to": plain["to"], "until": until}})
 	w.as("bank3").send(t, "/v1/bills/pledge", at(id, 2)).is(t, 424, "not now", "offered", "on offer")
 	expect(t, w.as("shipper4").ok(t, "/v1/lists/awaiting", nil)["items"].([]any)[0].(object), object{"id": id})

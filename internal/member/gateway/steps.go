@@ -138,8 +138,12 @@ func plainest(e trade.Event, self trade.Party, bill *trade.Bill) client.Action {
 		a.Document, a.Beneficiary, a.Expiry, a.Cap = rand.Text(), trade.Party{Member: self.Member, Customer: rand.Text()}, trade.MaxExpiry, trade.Whole
 	case trade.OpTransfer:
 		a.Holder = self
+	case trade.OpEndorse:
+		a.Blank = true
 	case trade.OpOffer:
-		a.Offer.To = trade.Party{Member: self.Member, Customer: rand.Text()}
+		a.Offer.To, a.PossessionOnly = trade.Party{Member: self.Member, Customer: rand.Text()}, true
+	case trade.OpTake:
+		a.PossessionOnly = true
 	case trade.OpPresent:
 		a.Share = 1
 	}

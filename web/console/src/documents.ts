@@ -2,7 +2,7 @@ import type { BillAtPosition, CreditAtPosition, Drawing, DrawingPage, RecordAtPo
 import { Failure, get } from "./api";
 import { waitingFor, waitingNotice } from "./approvals";
 import { address, button, card, type Content, explain, facts, fill, form, h, notice, quiet, table } from "./dom";
-import { reissueForm } from "./events";
+import { possessionForm, reissueForm } from "./events";
 import { checkDocument } from "./evidence";
 import { live, pager, placeOf, type Visit } from "./live";
 import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
@@ -89,12 +89,14 @@ const basis = (step: Step, { id, version }: { id: string; version: number }) => 
 
 function billCard({ about }: Visit, bill: BillAtPosition, steps: Step[]): Content {
   const reissue = { form: reissueForm, given: { number: bill.id.slice(bill.id.indexOf("/") + 1), version: bill.version } };
+  const titleStays = (step: Step) => step.event === "bill.take" && bill.endorsee && !bill.offer?.endorse;
+  const usual = (step: Step) => ({ ...basis(step, bill), form: titleStays(step) ? possessionForm : undefined });
   return card(
     "",
     heading("bill", bill.id, stateBadge(bill.state)),
     facts({ ...billFacts(bill, bill.offer_lapsed), Version: count(bill.version) }),
     h("div", "row spread", commitment(bill.commitment), button("Check a document", "small", () => checkDocument(bill.id))),
-    stepButtons(about, steps, (step) => (step.event === "bill.issue" ? reissue : basis(step, bill))),
+    stepButtons(about, steps, (step) => (step.event === "bill.issue" ? reissue : usual(step))),
     barredSteps(about, { kind: "bill", id: bill.id }),
   );
 }

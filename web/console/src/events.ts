@@ -27,11 +27,14 @@ const amount = (label: string, hint: string) => [
 const billFile = file("The bill's document", { required, hint: staysHere });
 const billTerms = [
   party("holder", "First holder", { need: fromDocument }),
-  party("endorsee", "Title", { need: fromDocument, hint: "The endorsee, or the consignee of a straight bill.", orBlank: true }),
+  party("endorsee", "Title", { need: "unless a DCSA file names a member", hint: "The endorsee, or the consignee of a straight bill.", orBlank: true }),
   tick("straight", "Straight: it cannot be endorsed"),
 ];
 
 export const reissueForm = asks<api.NewBill>("Issue it again", billFile, ...billTerms);
+
+/** possessionForm is for an offer that leaves the title with the party that the bill names. */
+export const possessionForm = asks<api.Taking>("Take the offer", tick("possession_only", "Possession only: take it even if the title is another's, so that we cannot surrender it"));
 
 /** The forms, in the order of their buttons. */
 export const eventForms: Record<string, EventForm> = {
@@ -47,6 +50,7 @@ export const eventForms: Record<string, EventForm> = {
     "Offer",
     party("to", "Recipient", { required }),
     tick("endorse", "Pass the title with the bill"),
+    tick("possession_only", "Possession only: the title stays with the party that the bill names"),
     tick("against_payment", "Against payment: the bill passes only once we say that we have been paid"),
     text("lapses_after", "Hours until it lapses", { required, unit: "h" }, { type: "number", step: "any", min: "0", value: "24" }),
   ),

@@ -19,6 +19,7 @@ before(async () => {
 
 after(() => network?.close());
 
+const inBlank = "In blank: whoever holds it";
 const at = (kind: string, id: string) => `#document?${new URLSearchParams({ kind, id })}`;
 const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 const verify = (path: string, ...flags: string[]) => network.run<Record<string, unknown>>("verify", path, "--genesis", network.path("genesis.json"), ...flags);
@@ -80,6 +81,8 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
   await sees(page, "first holder must be named");
   await picture(page, "issue-form");
   await fillIn(page, { "First holder": "shipper2", "Its customer": "<b>x</b>" });
+  await sees(page, "names no member as its endorsee");
+  await fillIn(page, { Title: inBlank });
   await sees(page, "Issue bill shipper1/TWL-2027-000117 to shipper2:<b>x</b>");
   await picture(page, "issue-preview");
   assert.throws(() => show("bill", "shipper1/TWL-2027-000117"), /there is no bill/);
@@ -107,6 +110,21 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
   }
 });
 
+test("neither side of an offer leaves the title behind unasked", async () => {
+  const id = issue("KEPT", "bank1");
+  network.as("bank1", "bill", "endorse", id, "--to", "bank1");
+  const [one, two] = await Promise.all([clerk(issuer, at("bill", id)), clerk(bank, at("bill", id))]);
+  for (const [page, step, values] of [[one, "Offer", { Recipient: "bank2" }], [two, "Take the offer", {}]] as const) {
+    await page.reload();
+    await press(page, step);
+    await fillIn(page, values);
+    await sees(page, "bank2 would hold it without the title");
+    await page.reload();
+    await act(page, step, { ...values, "Possession only": "" });
+  }
+  assert.equal(show("bill", id).holder, "bank2");
+});
+
 test("every step of a bill, each offered only where the ledger allows it", async () => {
   const id = issue(`<IMG SRC=X ONERROR=ALERT(1)>/"&`, "bank1");
   const [ship, one, two] = await Promise.all([clerk(carrier, at("bill", id)), clerk(issuer, at("bill", id)), clerk(bank, at("bill", id))]);
@@ -119,9 +137,9 @@ test("every step of a bill, each offered only where the ledger allows it", async
   await sees(one, "A pledged bill cannot be transferred");
   await next(one, "Release the pledge", {});
   await next(one, "Endorse", { "New endorsee": "bank1" });
-  await next(one, "Offer", { Recipient: "bank2" });
+  await next(one, "Offer", { Recipient: "bank2", "Possession only": "" });
   await next(one, "Retract the offer");
-  await next(one, "Offer", { Recipient: "bank2" });
+  await next(one, "Offer", { Recipient: "bank2", "Possession only": "" });
   await next(two, "Decline the offer");
   const sale = { Recipient: "bank2", "Pass the title": "", "Against payment": "", Hours: "1.5" };
   await next(one, "Offer", sale);
@@ -313,7 +331,7 @@ test("a clerk files, and a checker reads, cancels and approves", async () => {
   assert.equal(show("bill", "shipper1/DUAL").holder, "bank2:<b>7</b>");
 
   await follow(alice, "Our documents");
-  await act(alice, "Issue a bill", { "The bill's document": sample("bill.json"), "First holder": "bank1" });
+  await act(alice, "Issue a bill", { "The bill's document": sample("bill.json"), "First holder": "bank1", Title: inBlank });
   await follow(bob, "Approvals");
   await bob.getByRole("link", { name: /^Issue bill/ }).click();
   await press(bob, "Approve");

@@ -23,7 +23,7 @@ tidewater bill issue --as $M/shipper1 --file samples/bill.json --holder shipper2
 tidewater bill endorse $B --as $M/shipper2 --blank
 tidewater bill note $B --as $M/insurer1 --file samples/cover.txt
 tidewater credit present $C --as $M/shipper2 --bill $B --amount 100 --original 100 --receipt $R/present.json
-tidewater bill issue --as $M/shipper1 --from samples/voyage.jsonl --holder bank3
+tidewater bill issue --as $M/shipper1 --from samples/voyage.jsonl --holder bank3 --blank
 tidewater member key add spare/ --as $M/bank2
 
 # More than a log file holds, so that the ledger has an archive and its base has moved. Zeros take no room in git.
