@@ -11,8 +11,10 @@ import (
 
 // Lock locks an open file or folder until unlock is called or the program ends. It never waits: if the lock is taken,
 // it returns ErrLocked. Any other error means that the file system cannot lock this.
-func Lock(f *os.File) (unlock func(), err error) {
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+func Lock(f *os.File) (unlock func(), err error) { return lock(f, syscall.LOCK_EX) }
+
+func lock(f *os.File, how int) (unlock func(), err error) {
+	if err := syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
@@ -29,6 +31,17 @@ func LockDir(dir string) (unlock func(), err error) {
 		return nil, err
 	}
 	return lockAndOwn(folder)
+}
+
+// CheckUnlocked returns ErrLocked if a program holds LockDir of a folder. Those that only check do not get in each other's way.
+func CheckUnlocked(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	_, err = lock(folder, syscall.LOCK_SH)
+	return err
 }
 
 // lockAndOwn is Lock, but closes the file when it fails or unlocks.

@@ -33,8 +33,9 @@ type call struct {
 	position uint64 // the caller's session
 	answered bool   // the route has written the response itself
 
-	named *NamedToken // the caller's token, if it has a name
-	line  *logLine    // of the log of writes, if the call belongs there
+	named  *NamedToken // the caller's token, if it has a name
+	secret string      // of that token
+	line   *logLine    // of the log of writes, if the call belongs there
 
 	held  [5]hold // of the calls, a lane, the two sizes of body, and the answers
 	holds int
@@ -74,12 +75,12 @@ func (c *call) run() (answer any, err error) {
 	if err := c.joinSession(); err != nil {
 		return nil, err
 	}
-	if c.route.scope == governScope { // An event is logged once it has been read.
-		if err := c.logSending(); err != nil {
-			return nil, err
+	if answer, err = c.route.serve(c); !c.route.writes() && !c.answered { // It may have waited for what was written after the token's removal.
+		if removed := c.recheckToken(); removed != nil {
+			return nil, removed
 		}
 	}
-	return c.route.serve(c)
+	return answer, err
 }
 
 // take uses part of a limit until the response is written.

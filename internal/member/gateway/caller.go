@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/sig"
@@ -13,19 +14,37 @@ import (
 )
 
 // identify finds the caller's token.
-func (c *call) identify() error {
+func (c *call) identify() (err error) {
 	scheme, shown, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if shown != "" && strings.EqualFold(scheme, "Bearer") {
-		if c.scope = c.Tokens.scopeOf(shown); c.scope != 0 {
-			return nil
-		}
-		if c.named = c.Named.find(shown, c.began); c.named != nil {
-			c.scope = c.named.scope()
+		if c.secret, c.scope = shown, c.Tokens.scopeOf(shown); c.scope != 0 {
 			return nil
 		}
 	}
-	c.w.Header().Set("WWW-Authenticate", "Bearer")
-	return refuse(http.StatusUnauthorized, "token", "send one of the gateway's tokens as 'Authorization: Bearer TOKEN'")
+	if c.named, err = c.findToken(); err == nil {
+		c.scope = c.named.scope()
+	}
+	return err
+}
+
+// findToken returns the named token that the caller's secret belongs to now.
+func (c *call) findToken() (*NamedToken, error) {
+	token, err := c.tokenWatch.find(c.secret, time.Now())
+	if err != nil {
+		return nil, notNow("tokens", "the gateway cannot read the file of this token; 'tidewater gateway token list' says why")
+	} else if token == nil {
+		c.w.Header().Set("WWW-Authenticate", "Bearer")
+		return nil, refuse(http.StatusUnauthorized, "token", "send one of the gateway's tokens as 'Authorization: Bearer TOKEN'")
+	}
+	return token, nil
+}
+
+// recheckToken fails once the caller's named token has been removed.
+func (c *call) recheckToken() (err error) {
+	if c.named != nil {
+		_, err = c.findToken()
+	}
+	return err
 }
 
 func (t *NamedToken) scope() scope {

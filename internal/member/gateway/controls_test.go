@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
@@ -107,30 +106,4 @@ func loggedLines(t *testing.T, path string) (lines []string) {
 		lines = append(lines, fmt.Sprintf("%s %d %s %s %s %d", l.Token, l.Key, l.Operation, l.Result, l.Rule, l.Position))
 	}
 	return lines
-}
-
-func TestNamedTokensComeAndGoWhileInUse(t *testing.T) {
-	dir, now := t.TempDir(), time.Now()
-	running, command := NamedTokensIn(dir), NamedTokensIn(dir)
-	if running.areInUse(now) {
-		t.Error("an empty folder counts as in use")
-	}
-	secret, err := command.Add(NamedToken{Name: "alice"})
-	check(t, err)
-	if !running.areInUse(now.Add(tokenRecheck)) || running.find(secret, now) == nil {
-		t.Error("a new token is not seen")
-	}
-	for _, wrong := range []string{"alice", "alice.", secret + "x", "bob" + strings.TrimPrefix(secret, "alice"), "../named/" + secret} {
-		if running.find(wrong, now) != nil {
-			t.Errorf("%q passes for a token", wrong)
-		}
-	}
-	for _, name := range []string{"alice", "../alice", ""} {
-		if _, err := command.Add(NamedToken{Name: name}); err == nil {
-			t.Errorf("a token was made for %q", name)
-		}
-	}
-	if check(t, command.Remove("alice")); running.find(secret, now.Add(tokenRecheck)) != nil {
-		t.Error("a token outlives its file")
-	}
 }

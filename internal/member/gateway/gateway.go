@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -69,12 +70,15 @@ type Config struct {
 // Gateway is an http.Handler for the API and the console.
 type Gateway struct {
 	Config
-	routes   map[string]*route
-	pages    map[string]http.Handler // what needs no token, since it shows nothing of the ledger
-	meter    *meter
-	encoder  encoder
-	signers  signers
-	writeLog writeLog
+	routes  map[string]*route
+	pages   map[string]http.Handler // what needs no token, since it shows nothing of the ledger
+	meter   *meter
+	encoder encoder
+	signers signers
+
+	tokenWatch     *tokenWatch
+	logFile        *logFile
+	loggedRequests atomic.Uint64
 
 	calls, bodies, fileBodies, gathering, probes *semaphore.Weighted
 	lanes                                        map[lane]*semaphore.Weighted
@@ -96,7 +100,7 @@ func allRoutes() []*route {
 // New returns a gateway. The caller closes the client once Serve has returned.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		Config: config, routes: map[string]*route{}, meter: newMeter(),
+		Config: config, routes: map[string]*route{}, meter: newMeter(), tokenWatch: watchTokens(config.Named), logFile: newLogFile(config.WriteLog),
 		calls: semaphore.NewWeighted(maxCalls), fileBodies: semaphore.NewWeighted(maxFileBodies), probes: semaphore.NewWeighted(maxProbes),
 		bodies: semaphore.NewWeighted(maxBodies), gathering: semaphore.NewWeighted(maxGathering),
 		lanes: map[lane]*semaphore.Weighted{
@@ -134,7 +138,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	if stopped.Wait(); cutShort != nil {
 		g.Log.Warn("stopped abruptly", "cause", cutShort)
 	}
-	if unclosed := errors.Join(g.signers.close(), g.writeLog.close()); unclosed != nil {
+	if unclosed := errors.Join(g.signers.close(), g.logFile.close()); unclosed != nil {
 		g.Log.Warn("not all was stored at the stop", "cause", unclosed)
 	}
 	if errors.Is(err, http.ErrServerClosed) {

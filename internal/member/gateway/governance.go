@@ -73,6 +73,8 @@ type OfProposal struct {
 	ID string `json:"id" doc:"The proposal's id."`
 }
 
+func (p *OfProposal) subject() string { return p.ID }
+
 // Vote is a member's vote.
 type Vote struct {
 	OfProposal
@@ -117,6 +119,8 @@ type NewAddress struct {
 	Node    string `json:"node" doc:"The node's name."`
 	Address string `json:"address" doc:"HOST:PORT."`
 }
+
+func (a *NewAddress) subject() string { return a.Node }
 
 func (c *call) setAddress(in *NewAddress) (*Saved, error) {
 	ref, err := c.reference()

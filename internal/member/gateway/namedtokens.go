@@ -10,17 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 )
-
-// tokenRecheck is how long a gateway relies on what it has read of the named tokens.
-const tokenRecheck = time.Second
 
 // NamedToken is the file of one person's or system's token. The secret is NAME.RANDOM, and is stored nowhere.
 type NamedToken struct {
@@ -37,18 +31,7 @@ func (t *NamedToken) matches(secret string) bool {
 }
 
 // NamedTokens is a folder of named tokens, which commands may change while gateways use it. Any goroutine may use it.
-type NamedTokens struct {
-	dir  string
-	read sync.Map // of readToken, by name
-
-	inUse    atomic.Bool
-	lookedAt atomic.Pointer[time.Time] // for the folder
-}
-
-type readToken struct {
-	*NamedToken
-	at time.Time
-}
+type NamedTokens struct{ dir string }
 
 // NamedTokensIn returns the named tokens that go with a folder of a gateway's tokens.
 func NamedTokensIn(folder string) *NamedTokens {
@@ -121,37 +104,4 @@ func (n *NamedTokens) List() ([]NamedToken, error) {
 		}
 	}
 	return all, err
-}
-
-// find returns the token that has a secret, or nil. One whose file cannot be read allows nothing.
-func (n *NamedTokens) find(secret string, now time.Time) *NamedToken {
-	if n == nil {
-		return nil
-	}
-	name, _, _ := strings.Cut(secret, ".")
-	kept, _ := n.read.Load(name)
-	if known, ok := kept.(readToken); ok && now.Sub(known.at) < tokenRecheck && known.matches(secret) {
-		return known.NamedToken
-	}
-	token, err := n.load(name)
-	if err != nil || !token.matches(secret) {
-		return nil
-	}
-	n.inUse.Store(true)
-	n.read.Store(token.Name, readToken{token, now})
-	return token
-}
-
-// areInUse tells whether a named token has ever been made in the folder.
-func (n *NamedTokens) areInUse(now time.Time) bool {
-	if n == nil {
-		return false
-	}
-	if last := n.lookedAt.Load(); !n.inUse.Load() && (last == nil || now.Sub(*last) >= tokenRecheck) {
-		if _, err := os.Stat(n.dir); err == nil {
-			n.inUse.Store(true)
-		}
-		n.lookedAt.Store(new(now))
-	}
-	return n.inUse.Load()
 }

@@ -85,6 +85,12 @@ func newRoute[In, Out any](r *route, serve func(*call, *In) (Out, error)) *route
 		if err := c.decode(in, fields); err != nil {
 			return nil, err
 		}
+		if r.scope == governScope && r.writes() { // An event is logged once its file has been read.
+			c.describeGovernance(in)
+			if err := c.permitSending(); err != nil {
+				return nil, err
+			}
+		}
 		return serve(c, in)
 	}
 	return r

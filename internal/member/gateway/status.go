@@ -68,7 +68,7 @@ func (g *Gateway) ready(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	if g.stopping.Err() == nil && g.probes.TryAcquire(1) {
 		defer g.probes.Release(1)
-		if _, err := g.Client.Get(ctx, client.Read{}); err == nil && (g.Client.Profile().Auditor || g.Client.CanWrite(ctx)) {
+		if _, err := g.Client.Get(ctx, client.Read{}); err == nil && (g.Client.Profile().Auditor || g.Client.CanWrite(ctx) && g.canLog()) {
 			fmt.Fprintln(w, "ok")
 			return
 		}

@@ -70,6 +70,8 @@ type eventWriter struct {
 func (s *eventWriter) run(ctx context.Context, spans <-chan followed) {
 	heartbeat := time.NewTicker(streamHeartbeat)
 	defer heartbeat.Stop()
+	recheck := time.NewTicker(tokenRecheck)
+	defer recheck.Stop()
 	for marked, err := s.query.From, s.write("retry: 1000\n", nil); err == nil && s.control.Flush() == nil; {
 		select {
 		case next := <-spans:
@@ -84,6 +86,10 @@ func (s *eventWriter) run(ctx context.Context, spans <-chan followed) {
 				marked, fields = s.query.From, s.id()
 			}
 			err = s.write(fields, nil)
+		case <-recheck.C:
+			if err = s.recheckToken(); err != nil {
+				s.fail(err)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -93,7 +99,7 @@ func (s *eventWriter) run(ctx context.Context, spans <-chan followed) {
 // writeSpan writes a span's events, and moves marked past the last.
 func (s *eventWriter) writeSpan(span *client.Span, marked *uint64) error {
 	for event, err := range span.Events() {
-		if err != nil {
+		if err := cmp.Or(s.recheckToken(), err); err != nil {
 			s.fail(err)
 			return err
 		}

@@ -157,13 +157,11 @@ func (c *call) preview(a *client.Action) (*client.Preview, error) {
 }
 
 func (c *call) save(a *client.Action) (*Saved, error) {
-	if c.line != nil {
-		c.line.ID, c.line.Version, c.line.Ref = a.Document[:min(len(a.Document), entry.MaxDocumentLength)], a.Version, a.Ref
-	}
+	c.describeAction(a)
 	if err := c.permitAction(a); err != nil {
 		return nil, err
 	}
-	if err := c.logSending(); err != nil {
+	if err := c.permitSending(); err != nil {
 		return nil, err
 	}
 	done, err := c.Client.Do(c.ctx, *a)

@@ -3,20 +3,15 @@ package gateway
 import (
 	"cmp"
 	"encoding/json"
-	"os"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
 )
 
-// writeLog records who asked for which write, and what came of it. The gateway's other log drops lines under load, and this
-// one may not: a write leaves only once its line is in the file.
-type writeLog struct {
-	requests atomic.Uint64
-
-	mu   sync.Mutex
-	file *os.File
-}
+// The log of writes records who asked for which write, and what came of it. The gateway's other log drops lines under load,
+// and this one may not: a write leaves only once its line is on disk.
 
 // logLine is one line of that log. A request has one when it is sent to the ledger, and one when it is answered.
 type logLine struct {
@@ -36,32 +31,10 @@ type logLine struct {
 	Duplicate   bool      `json:"duplicate,omitempty"`
 }
 
-func (l *writeLog) append(path string, line *logLine) (err error) {
-	text := append(mustEncode(json.Marshal(line)), '\n')
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.file == nil {
-		if l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
-			return err
-		}
-	}
-	_, err = l.file.Write(text)
-	return err
-}
-
-func (l *writeLog) close() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.file == nil {
-		return nil
-	}
-	return l.file.Close()
-}
-
 // beginLog starts the call's line, if it is a write at a gateway that tells its callers apart.
 func (c *call) beginLog() {
-	if c.route.writes() && c.Named.areInUse(c.began) {
-		c.line = &logLine{Request: c.writeLog.requests.Add(1), Token: c.caller(), From: c.r.RemoteAddr, Operation: c.route.name}
+	if c.route.writes() && c.tokenWatch.areInUse(c.began) {
+		c.line = &logLine{Request: c.loggedRequests.Add(1), Token: c.caller(), From: c.r.RemoteAddr, Operation: c.route.name}
 	}
 }
 
@@ -70,13 +43,50 @@ func (c *call) log(result string) error {
 	if c.route.scope == governScope {
 		c.line.Key = c.Client.Profile().GovernanceKeyNumber
 	}
-	return c.writeLog.append(c.WriteLog, c.line)
+	return c.logFile.append(c.line.text())
 }
 
-// logSending must succeed before a write is signed.
-func (c *call) logSending() error {
-	if c.line == nil {
-		return nil
+func (l *logLine) text() []byte { return append(mustEncode(json.Marshal(l)), '\n') }
+
+// canLog tells whether writes get their lines. After a failure only another line can show that, and a load balancer
+// sends no write to a gateway that is not ready.
+func (g *Gateway) canLog() bool {
+	probe := logLine{Time: time.Now().UTC(), Operation: "probe"}
+	return !g.logFile.isFailing() || g.logFile.append(probe.text()) == nil
+}
+
+// describe gives the call's line what was asked for.
+func (c *call) describe(id string, version uint64, ref string) {
+	if c.line != nil {
+		c.line.ID, c.line.Version, c.line.Ref = id[:min(len(id), entry.MaxDocumentLength)], version, ref
+	}
+}
+
+// describeAction names an issue by its number, which may come from its file.
+func (c *call) describeAction(a *client.Action) {
+	id := a.Document
+	if id == "" && a.Op == trade.OpIssueBill && a.File != nil {
+		id, _ = trade.NormalizeNumber(a.File.Number) // With no valid number, nothing is sent.
+	}
+	c.describe(id, a.Version, a.Ref)
+}
+
+// describeGovernance names a write of governance by its reference, and by the proposal or node that its body is about.
+func (c *call) describeGovernance(body any) {
+	var id, ref string
+	if named, ok := body.(interface{ subject() string }); ok {
+		id = named.subject()
+	}
+	if c.route.key == keyRequired {
+		ref, _ = c.reference() // With no valid reference, nothing is sent.
+	}
+	c.describe(id, 0, ref)
+}
+
+// permitSending must succeed before a write is signed. The request may have taken long to arrive, so it looks at the token again.
+func (c *call) permitSending() error {
+	if err := c.recheckToken(); err != nil || c.line == nil {
+		return err
 	}
 	if err := c.log("sending"); err != nil {
 		return notNow("write-log", "nothing was sent, since the gateway cannot record who asks for it: %v", err)

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/door"
+	"tidewater.example/tidewater/internal/files"
+)
+
+// lineStart is how every line of the log of writes begins.
+const lineStart = `{"time":"`
+
+// logFile stores the lines of the log of writes. Lines that come together share one sync, and several gateways may share the file.
+type logFile struct {
+	path   string
+	door   *door.Door[logWork]
+	failed atomic.Bool // the last visit did
+
+	// Only visits use these.
+	file   *os.File
+	opened os.FileInfo
+}
+
+type logWork struct {
+	lines []byte
+	close bool
+}
+
+func newLogFile(path string) *logFile {
+	l := &logFile{path: path}
+	l.door = door.New(l.visit)
+	return l
+}
+
+// append returns nil once a line is on disk.
+func (l *logFile) append(line []byte) error {
+	if l.door.Hangs() { // Lines would pile up without a bound.
+		return door.ErrHangs
+	}
+	return l.door.Await(func(w *logWork) { w.lines = append(w.lines, line...) })
+}
+
+// isFailing tells whether the last lines could not be stored.
+func (l *logFile) isFailing() bool { return l.failed.Load() || l.door.Hangs() }
+
+func (l *logFile) close() error { return l.door.Await(func(w *logWork) { w.close = true }) }
+
+func (l *logFile) visit(w logWork) (err error) {
+	if len(w.lines) > 0 {
+		err = l.store(w.lines)
+		l.failed.Store(err != nil)
+	}
+	if err != nil || w.close {
+		l.letGo()
+	}
+	return err
+}
+
+func (l *logFile) letGo() {
+	if l.file != nil {
+		_ = l.file.Close() // All that counts is synced.
+		l.file = nil
+	}
+}
+
+func (l *logFile) store(lines []byte) error {
+	if err := l.open(); err != nil {
+		return err
+	}
+	if !l.opened.Mode().IsRegular() { // The reader of a pipe answers for what it has taken.
+		_, err := l.file.Write(lines)
+		return err
+	}
+	if err := l.writeWhole(lines); err != nil {
+		return err
+	}
+	return l.file.Sync()
+}
+
+// open opens the file that has the log's name now, so that no line goes into one that was rotated or removed.
+func (l *logFile) open() (err error) {
+	if named, err := os.Stat(l.path); err == nil && l.file != nil && os.SameFile(named, l.opened) {
+		return nil
+	}
+	l.letGo()
+	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	if l.opened, err = l.file.Stat(); err != nil || !l.opened.Mode().IsRegular() || l.opened.Size() > 0 {
+		return err
+	}
+	return files.SyncDir(filepath.Dir(l.path))
+}
+
+// writeWhole appends lines, after it has cut off the part of a line that a full disk or a crash has left. No write was sent
+// on the strength of such a part. Anything else that lacks its line break is kept, and gets one.
+func (l *logFile) writeWhole(lines []byte) error {
+	unlock, lockErr := files.Lock(l.file)
+	for ; errors.Is(lockErr, files.ErrLocked); unlock, lockErr = files.Lock(l.file) {
+		time.Sleep(time.Millisecond)
+	}
+	if lockErr == nil { // Without the lock, the part may be of a line that another gateway is writing.
+		defer unlock()
+	}
+	if part, err := files.UnendedLine(l.file); err != nil || len(part) > 0 && (lockErr != nil || !l.cutOff(part)) {
+		lines = append([]byte{'\n'}, lines...)
+	}
+	_, err := l.file.Write(lines)
+	return err
+}
+
+// cutOff removes the file's unended line, if a gateway began that.
+func (l *logFile) cutOff(part []byte) bool {
+	if !bytes.HasPrefix(part, []byte(lineStart[:min(len(part), len(lineStart))])) {
+		return false
+	}
+	info, err := l.file.Stat()
+	return err == nil && l.file.Truncate(info.Size()-int64(len(part))) == nil
+}
