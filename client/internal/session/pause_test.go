@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/lab/effort"
 )
 
@@ -34,20 +35,21 @@ func readAfterAPause(t *testing.T, dir string) {
 	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
+	f, visiting := s.folder.Load(), make(chan struct{}, 2)
+	f.door = door.New(func(e errand) error {
+		visiting <- struct{}{}
+		return f.visit(e)
+	})
 	go s.Observe(7)
-	for visiting := false; !visiting; time.Sleep(time.Millisecond) {
-		s.folder.Load().mu.Lock()
-		visiting = s.folder.Load().present != nil
-		s.folder.Load().mu.Unlock()
-	}
-	pause := strconv.Itoa(int(profilePatience/time.Second) + 1)
+	<-visiting
+	pause := strconv.Itoa(int(door.Patience/time.Second) + 1)
 	if err := exec.CommandContext(t.Context(), "sh", "-c", "kill -STOP $PPID; sleep "+pause+"; kill -CONT $PPID").Run(); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.WriteFile(s.folder.Load().name(9), nil, 0o600); err != nil { // as another program would
 		t.Fatal(err)
 	}
-	time.AfterFunc(patienceStep, func() { _, _ = os.ReadFile(pipe) })
+	time.AfterFunc(door.Step, func() { _, _ = os.ReadFile(pipe) })
 	if least := s.MinSize(); least != 9 {
 		t.Errorf("a read asks for size %d, though the profile has 9", least)
 	}

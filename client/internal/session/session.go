@@ -4,6 +4,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/client/internal/rising"
@@ -27,16 +28,31 @@ func (s *Session) TurnOff() { s.off = true }
 func (s *Session) Seen() uint64 { return s.seen.Load() }
 
 // Stored returns the size that a session's folder holds.
-func Stored(path string) (uint64, error) { return (&folder{path: path}).visit(0) }
+func Stored(path string) (uint64, error) {
+	_, sizes, err := list(path)
+	return slices.Max(sizes), err
+}
 
 // KeepIn goes on from the session in a folder, which need not exist, and stores the session there from now on.
 func (s *Session) KeepIn(path string) error {
-	folder := &folder{path: path}
-	stored, err := folder.visit(0)
-	folder.largest.Store(stored)
-	s.folder.Store(folder)
-	s.seen.Raise(stored)
+	folder, err := openFolder(path)
+	if old := s.folder.Swap(folder); old != nil {
+		_ = old.await(errand{leave: true}) // Nobody reads that folder again.
+	}
+	s.seen.Raise(folder.largest.Load())
 	return err
+}
+
+// InDoubt tells whether a program that did not end well may have shown more than the profile has kept. Only the
+// answer to a linearizable read is then sure not to go back.
+func (s *Session) InDoubt() bool { return s.folder.Load() != nil && s.folder.Load().inDoubt.Load() }
+
+// ObserveNewest is Observe for the answer to a linearizable read. It ends any doubt.
+func (s *Session) ObserveNewest(size uint64) {
+	s.Observe(size)
+	if f := s.folder.Load(); f != nil && f.inDoubt.Load() && f.inDoubt.Swap(false) {
+		_ = f.await(errand{size: size, regained: true}) // If it fails, the next program is in doubt too.
+	}
 }
 
 // Restart takes the session back to at most the base of a recovery order, and returns what it had seen.
@@ -54,7 +70,7 @@ func (s *Session) MinSize() uint64 {
 	if s.folder.Load() == nil {
 		return s.seen.Load()
 	}
-	_ = s.folder.Load().await(0) // another program may have shown all that is stored
+	_ = s.folder.Load().await(errand{}) // another program may have shown all that is stored
 	return max(s.seen.Load(), s.folder.Load().largest.Load())
 }
 
@@ -83,15 +99,19 @@ func (s *Session) Observe(size uint64) {
 // Store sees to it that the profile has at least this certified size. A profile that cannot be written
 // must not cost a saved write its receipt, so only Close reports that.
 func (s *Session) Store(size uint64) {
-	if s.folder.Load() != nil && size > s.folder.Load().largest.Load() {
-		_ = s.folder.Load().await(size)
+	if f := s.folder.Load(); f != nil && (size > f.largest.Load() || size > 0 && !f.used.Load()) {
+		_ = f.await(errand{size: size})
 	}
 }
 
-// Close reports whether the profile lacks some of the session, after a last attempt.
+// Close syncs the session, and reports whether the profile lacks some of it after a last attempt.
 func (s *Session) Close() error {
-	if seen := s.seen.Load(); s.folder.Load() != nil && seen > s.folder.Load().largest.Load() {
-		return s.folder.Load().await(seen)
+	f, last := s.folder.Load(), errand{leave: true}
+	if f == nil {
+		return nil
 	}
-	return nil
+	if seen := s.seen.Load(); seen > f.largest.Load() {
+		last.size = seen
+	}
+	return f.await(last)
 }

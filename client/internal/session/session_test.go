@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/lab/effort"
 )
 
@@ -45,7 +46,7 @@ func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Observe(7)
-	if s.Observe(8); s.MinSize() != 8 || !errors.Is(s.Close(), errProfileStalls) {
+	if s.Observe(8); s.MinSize() != 8 || !errors.Is(s.Close(), door.ErrHangs) {
 		t.Errorf("the session is at %d, and closes with %v", s.MinSize(), s.Close())
 	}
 	reader, err := os.Open(pipe)
