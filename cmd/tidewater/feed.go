@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/feed"
 )
 
@@ -147,18 +148,8 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 // endsInMidLine tells whether a file may end in a part of an event, as a kill or a full disk leaves it.
 // That event comes again, and would be lost to a reader if it were joined to the part.
 func endsInMidLine(out *os.File) bool {
-	info, err := out.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return false
-	}
-	readable, err := os.Open(out.Name()) // a shell opens it only for writing
-	if err != nil {
-		return true
-	}
-	defer readable.Close()
-	var last [1]byte
-	_, err = readable.ReadAt(last[:], info.Size()-1)
-	return err != nil || last[0] != '\n'
+	part, err := files.UnendedLine(out)
+	return err != nil || len(part) > 0
 }
 
 func writeEvent(w io.Writer, e client.Event, asJSON bool) {
