@@ -72,9 +72,6 @@ func TestANewIssueFetchesNoneOfItsBillsNotes(t *testing.T) {
 		t.Errorf("the second issue reads %d bytes for each move", second)
 	}
 	known.Bug(t, "new-issue-reads-every-move", func() error {
-		if next >= leastReceipt {
-			return fmt.Errorf("it reads %d bytes for each move", next)
-		}
-		return nil
+		return known.Excess("the bytes read for each move", next, leastReceipt-1, 4*leastReceipt)
 	})
 }

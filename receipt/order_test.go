@@ -153,7 +153,7 @@ func TestAVoidReceiptWithoutTheOrder(t *testing.T) {
 	}
 	known.Bug(t, "void-receipt-without-order", func() error {
 		if _, err := receipt.Verify(lost, id); err == nil {
-			return errors.New("a void receipt verifies from the genesis")
+			return known.Symptom("a void receipt verifies from the genesis")
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package receipt_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/internal/lab/known"
@@ -22,7 +21,7 @@ func TestKeysOfARetiredSetForgeNoReceipt(t *testing.T) {
 	}
 	known.Bug(t, "retired-keys-forge", func() error {
 		if _, err := receipt.Verify(forged, s.Genesis.ID()); err == nil {
-			return errors.New("a receipt that three retired keys signed verifies from the genesis")
+			return known.Symptom("a receipt that three retired keys signed verifies from the genesis")
 		}
 		return nil
 	})

@@ -98,12 +98,7 @@ func TestTheFirstWitnessOfALongLivedBillReadsLittle(t *testing.T) {
 	if _, err := w.told(w.position-2, x); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "first-feed-replays-long-bills", func() error {
-		if reads > 64 {
-			return fmt.Errorf("it reads %d entries to judge one", reads)
-		}
-		return nil
-	})
+	known.Bug(t, "first-feed-replays-long-bills", func() error { return known.Excess("the entries read to judge one", reads, 64, 1000) })
 }
 
 func TestAWitnessDoesNotGuessAtAnEntryThatMayYetTurnUp(t *testing.T) {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestAnOutsiderGetsOnlySoManyHandshakes(t *testing.T) {
 			}
 		}
 		if served > tries/2 {
-			return fmt.Errorf("the node made %d handshakes of %d with one outsider, in %v", served, tries, time.Since(began))
+			return known.Symptom("the node made %d handshakes of %d with one outsider, in %v", served, tries, time.Since(began))
 		}
 		return nil
 	})

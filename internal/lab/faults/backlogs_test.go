@@ -14,11 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/regions"
 )
 
-var crowdedCores = flag.Bool("faults.crowded", false, "play the backlogs below the peak, and judge no promise about time")
-
-func aboutTime(promise check.Promise) bool {
-	return promise == check.TwoSeconds || promise == check.ValidWritesSaved || promise == check.Recovers
-}
+var crowdedCores = flag.Bool("faults.crowded", false, "play the backlogs below the peak, and excuse late writes")
 
 // These failed in 0.3.0. They take about 6 minutes, one after another. Those at the peak need 32 idle threads, and the others 16.
 func TestBacklogsAndDetours(t *testing.T) {
@@ -26,8 +22,10 @@ func TestBacklogsAndDetours(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := regions.Available(); err != nil || !*idleCores && !*crowdedCores {
-		t.Skipf("it needs -faults.idle or -faults.crowded, and real packets (error: %v)", err)
+	if !*idleCores && !*crowdedCores {
+		t.Skip("it needs -faults.idle or -faults.crowded")
+	} else if err := regions.Available(); err != nil {
+		t.Fatalf("it needs real packets: %v", err)
 	}
 	peak := load.Config{Seed: 1, Rate: 25_000, Batch: client.DefaultBatch}
 	for name, config := range map[string]Config{
@@ -50,14 +48,12 @@ func TestBacklogsAndDetours(t *testing.T) {
 			config.Batch, config.Sessions, config.Duration = cmp.Or(config.Batch, 1), 8, cmp.Or(config.Duration, time.Second)
 			config.Dir, config.Progress, config.NodeCommand = t.TempDir(), t.Output(), []string{self, "node"}
 			report, err := Run(t.Context(), config)
-			if err != nil && *crowdedCores {
-				t.Skipf("it could not be set up: %v", err)
-			} else if err != nil {
+			if err != nil {
 				t.Fatal(err)
 			}
 			broken := report.Broken()
 			if *crowdedCores {
-				broken = slices.DeleteFunc(broken, aboutTime)
+				broken = slices.DeleteFunc(broken, func(promise check.Promise) bool { return promise == check.TwoSeconds })
 			}
 			if t.Log(report); len(broken) > 0 || len(report.Faults) == 0 {
 				t.Errorf("the run broke %v, or did nothing", broken)

@@ -149,7 +149,9 @@ func (l *local) tryNewClient(key string) {
 func (l *local) tryRead(c *client.Client, key string) {
 	ctx, cancel := context.WithTimeout(context.Background(), check.Bound)
 	defer cancel()
-	if _, err := c.Get(ctx, client.Read{}, trade.RecordKey(key)); err != nil {
-		l.Incident("a client that reaches a connected voter got no linearizable read in %v: %v", check.Bound, err)
+	if _, err := c.Get(ctx, client.Read{}, trade.RecordKey(key)); err != nil && ctx.Err() != nil {
+		l.Late("a client that reaches a connected voter got no linearizable read in %v: %v", check.Bound, err)
+	} else if err != nil {
+		l.Incident("a client that reaches a connected voter is denied a linearizable read: %v", err)
 	}
 }

@@ -1,19 +1,50 @@
-// Package known holds the tests of open bugs, which are expected to fail. Each has a line in the README's known
-// issues if it can lose data or give a wrong answer, and otherwise in docs/known-issues.md.
+// Package known holds the tests of open bugs, which are expected to fail. Each has a line in the README's known issues.
 //
 // A bug that Go can show quickly has a test that calls Bug, beside the code that has the bug. One that takes
-// Python, root or minutes has a script in testdata/NAME/run, and scripts/known-issues runs those.
+// Python, root or minutes has a script in testdata/NAME/run, which moves to testdata/fixed/NAME/run with its fix.
+// scripts/known-issues runs those.
 package known
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+)
 
-// Bug runs a case that shows an open bug. The case returns what went wrong, and fails the test itself only if it
-// cannot be set up. Once the bug is fixed the test fails, so that it is made a plain one.
+type symptom struct{ error }
+
+// Symptom returns the one kind of error that Bug excuses.
+func Symptom(format string, args ...any) error { return symptom{fmt.Errorf(format, args...)} }
+
+// Excess judges a figure that the bug drives past its limit. It returns nil up to the limit, and a Symptom up to the
+// worst that the bug is known to cause. Anything worse is another bug.
+func Excess[T int | int64 | uint64 | float64 | time.Duration](what string, got, limit, worst T) error {
+	switch {
+	case got <= limit:
+		return nil
+	case got <= worst:
+		return Symptom("%s is %v, and should be at most %v", what, got, limit)
+	}
+	return fmt.Errorf("%s is %v, and the bug explains at most %v", what, got, worst)
+}
+
+// Bug runs a case that shows an open bug, and so returns a Symptom. Any other error fails the test.
+// A case that returns nil fails nothing, since many bugs show only now and then.
 func Bug(t testing.TB, name string, show func() error) {
 	t.Helper()
-	if err := show(); err != nil {
+	switch err := show(); {
+	case err == nil:
+		t.Logf("known issue %s did not show: if it is fixed, make this a plain test, and take its line out of the README", name)
+	case isSymptom(err):
 		t.Logf("known issue %s failed as expected: %v", name, err)
-	} else {
-		t.Errorf("known issue %s no longer shows: make this a plain test, and take its line out of docs/known-issues.md or the README", name)
+	default:
+		t.Errorf("this is not the known issue %s: %v", name, err)
 	}
+}
+
+// isSymptom does not look into joined errors, where a symptom could hide another.
+func isSymptom(err error) bool {
+	_, is := err.(symptom) //nolint:errorlint // see above
+	return is || err != nil && isSymptom(errors.Unwrap(err))
 }

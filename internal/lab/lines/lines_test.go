@@ -2,7 +2,6 @@ package lines
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -200,7 +199,7 @@ func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
 	// To the link this is the same as a route that has grown longer, to which it must not give way.
 	known.Bug(t, "no-way-for-a-standing-queue", func() error {
 		if _, share := taken(func(r *rig) { r.there.Delay += 20 * ms }); share > 0.1 {
-			return fmt.Errorf("it used %.2f of a path on which others queue", share)
+			return known.Symptom("it used %.2f of a path on which others queue", share)
 		}
 		return nil
 	})

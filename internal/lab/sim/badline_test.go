@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,7 +11,8 @@ import (
 )
 
 // leadOnABadLine has the pipes of the leader's region lose a share of their packets. The other two regions are a sound majority.
-func leadOnABadLine(loss float64) error {
+// It returns the longest that a write has waited, or that none was saved.
+func leadOnABadLine(loss float64) (worst time.Duration) {
 	for seed := range uint64(6) {
 		s := newStage(7, rand.New(rand.NewPCG(seed, 2)), nil, func(w *weather) { w.machines = 7 })
 		load := s.leadOnLines()
@@ -22,18 +22,18 @@ func leadOnABadLine(loss float64) error {
 			s.setPipe(far, 0, lines.Quality{Loss: loss})
 		}
 		s.runFor(8 * time.Second)
-		if max(load.longestWait, load.longestStall) >= promisedWait {
-			return fmt.Errorf("in seed %d a write waited %v, none was saved for %v, and n%d leads", seed, load.longestWait, load.longestStall, s.leader())
-		}
+		worst = max(worst, load.longestWait, load.longestStall)
 	}
-	return nil
+	return worst
 }
 
 func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	if err := leadOnABadLine(0.28); err != nil {
-		t.Error(err)
+	if worst := leadOnABadLine(0.28); worst >= promisedWait {
+		t.Errorf("the worst wait is %v", worst)
 	}
-	known.Bug(t, "leader-stays-on-bad-line", func() error { return leadOnABadLine(0.7) })
+	known.Bug(t, "leader-stays-on-bad-line", func() error {
+		return known.Excess("the worst wait", leadOnABadLine(0.7), promisedWait-1, 7900*ms)
+	})
 }

@@ -93,7 +93,7 @@ func TestOneVoterThatLiesInAnElectionUndoesNoSavedWrite(t *testing.T) {
 			return nil
 		}
 		s.expect(violation.Property == "leader-complete", "another rule broke: %v", violation)
-		return violation
+		return known.Symptom("%w", violation)
 	}
 	t.Run("four voters", func(t *testing.T) {
 		story(t, 4, func(s *stage) { must(laggardWins(s, 4)) })

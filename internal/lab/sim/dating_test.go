@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -310,12 +309,7 @@ func TestSuchVotersTakeATailThatFollowsAQuietSpellInTime(t *testing.T) {
 		s.startWithSlowClocksAndAnOldLog(0)
 		began := s.now
 		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
-		known.Bug(t, "slow-clocks-and-old-log", func() error {
-			if wait := s.now - began; wait > promisedWait {
-				return fmt.Errorf("the first write commits after %v", wait)
-			}
-			return nil
-		})
+		known.Bug(t, "slow-clocks-and-old-log", func() error { return known.Excess("the first write's wait", s.now-began, promisedWait, 6*time.Second) })
 	}, longWrong)
 }
 

@@ -108,6 +108,7 @@ func TestPipesThatAreWideForAMomentCostNoElection(t *testing.T) {
 	t.Parallel()
 	narrow := lines.Quality{Width: lines.Mbit, Queue: 200 * ms}
 	known.Bug(t, "trial-in-a-wide-moment", func() error {
+		var needless int
 		for wide := 600 * ms; wide < 1500*ms; wide += 100 * ms {
 			s := newStage(7, rand.New(rand.NewPCG(1, 2)), nil, func(w *weather) { w.machines = 7 })
 			s.leadOnLines()
@@ -115,11 +116,9 @@ func TestPipesThatAreWideForAMomentCostNoElection(t *testing.T) {
 				s.setPipes(q)
 				s.runFor(wide)
 			}
-			if s.counts["elections"] > 1 {
-				return fmt.Errorf("%v of wide pipes cost an election", wide)
-			}
+			needless = max(needless, s.counts["elections"]-1)
 		}
-		return nil
+		return known.Excess("the count of needless elections", needless, 0, 1)
 	})
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -22,12 +21,6 @@ func TestThreeLeadersFallSilentInARowBetweenRegions(t *testing.T) {
 			s.until("another leader", func() bool { return s.leader() != 0 && s.leader() != leader })
 		}
 		s.runFor(2 * time.Second)
-		s.expect(longestWait() < 2*promisedWait, "a write waits %v", longestWait())
-		known.Bug(t, "faults-in-a-row", func() error {
-			if wait := longestWait(); wait > promisedWait {
-				return fmt.Errorf("a write waits %v", wait)
-			}
-			return nil
-		})
+		known.Bug(t, "faults-in-a-row", func() error { return known.Excess("the longest wait", longestWait(), promisedWait, 3800*ms) })
 	})
 }

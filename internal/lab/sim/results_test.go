@@ -568,10 +568,7 @@ func TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad(t *testing.T) {
 		s.narrowLines(110_000, 2, 3, 4, 5)
 		s.narrowLines(40_000, 1)
 		known.Bug(t, "narrow-leader-little-wider", func() error {
-			if worst := s.heavyLoad(10 * time.Second); worst > promisedWait {
-				return fmt.Errorf("a write waited %v", worst)
-			}
-			return nil
+			return known.Excess("the longest wait", s.heavyLoad(10*time.Second), promisedWait, 4500*ms)
 		})
 	})
 }

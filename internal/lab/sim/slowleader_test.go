@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -21,10 +20,5 @@ func TestALeaderWhoseLinksTurnFairlySlowIsSoonReplaced(t *testing.T) {
 		s.expect(s.runUntil(6*time.Second, func() bool { return s.leader() > 1 }), "another node leads")
 		took = s.now - began
 	}, sevenMachines)
-	known.Bug(t, "slow-leader-and-firewall", func() error {
-		if took >= promisedWait {
-			return fmt.Errorf("it led on for %v", took)
-		}
-		return nil
-	})
+	known.Bug(t, "slow-leader-and-firewall", func() error { return known.Excess("the time that it leads on", took, promisedWait-1, 3500*ms) })
 }

@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"testing"
 	"time"
@@ -188,7 +187,7 @@ func TestAFingerprintNamesOneEntry(t *testing.T) {
 			return must(must(recovery.AssembleOnce(t.TempDir(), plan, s.signatures(plan, members))).Installed(s.Genesis.ID()))
 		}
 		if a, b := made(owners...), made(0, 1, 2, 3, 4); a.Fingerprint() == b.Fingerprint() && string(a.Order().Entry()) != string(b.Order().Entry()) {
-			return errors.New("two members have made different orders with one fingerprint")
+			return known.Symptom("two members have made different orders with one fingerprint")
 		}
 		return nil
 	})

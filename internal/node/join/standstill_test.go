@@ -127,7 +127,7 @@ func TestStatesDamagedInTheSameRowsAreKept(t *testing.T) {
 		if !errors.Is(err, context.DeadlineExceeded) || !holdsFile(a.folder.FS, "data", table) {
 			t.Fatalf("the fetch ends with %v, or the table is gone", err)
 		}
-		known.Bug(t, "same-rows-damaged-past-a-loss", func() error { return err })
+		known.Bug(t, "same-rows-damaged-past-a-loss", func() error { return known.Symptom("%w", err) })
 	})
 }
 

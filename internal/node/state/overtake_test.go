@@ -57,7 +57,7 @@ func TestNoRuleIsNamedForAStateThatHasNotComeAbout(t *testing.T) {
 	}
 	known.Bug(t, "dependent-denials-take-round-trips", func() error {
 		if last := c.submit("shipper1", writes[1:]...)[49]; last.Denial == CutShort {
-			return fmt.Errorf("the second request is cut short too: %w", last.Denial)
+			return known.Symptom("the second request is cut short too: %w", last.Denial)
 		}
 		return nil
 	})

@@ -67,9 +67,6 @@ func TestAUnitThatChangesManyLargeRowsIsAppliedInLittleMemory(t *testing.T) {
 	leader.save("bank1", writes...)
 	check(t, follower.follow(leader.entries[size:]...))
 	known.Bug(t, "old-request-needs-memory", func() error {
-		if kept := follower.Backlog() - before; kept > 2*turnBytes {
-			return fmt.Errorf("it keeps %d bytes for one request of %d small writes", kept, len(writes))
-		}
-		return nil
+		return known.Excess("the bytes kept for one request", follower.Backlog()-before, 2*turnBytes, int64(2*len(writes)*trade.MaxValueSize))
 	})
 }

@@ -186,7 +186,11 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkAudits()
 	c.checkFlips()
 	for _, incident := range r.Incidents {
-		c.broke(Recovers, "%v: %s", incident.At, incident.What)
+		promise := Recovers
+		if incident.Late {
+			promise = TwoSeconds
+		}
+		c.broke(promise, "%v: %s", incident.At, incident.What)
 	}
 	for _, reign := range c.history.reigns {
 		c.Leaders = append(c.Leaders, reign.leader)

@@ -91,6 +91,7 @@ func TestWrites(t *testing.T) {
 			s.commit()
 			s.Certificates[1].Seen = seen
 		}, breaks(TimeNotAhead)},
+		{"a read is late", func(s *story) { s.Incidents = []record.Incident{{What: "no read", Late: true}} }, breaks(TwoSeconds)},
 		{"a node crashes", func(s *story) { s.Incidents = []record.Incident{{What: "n1 ended"}} }, breaks(Recovers)},
 	})
 }

@@ -24,7 +24,9 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/feed"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -177,9 +179,35 @@ func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
 	}
 }
 
-// Long links make the transition last 200 ms, so that a kill can be aimed at it.
+// A kill that misses the transition still makes a recovery, which is judged like any other.
 func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
 	t.Parallel()
+	const tries = 8
+	for try := range tries {
+		var hit bool
+		if !t.Run(fmt.Sprint(try), func(t *testing.T) { hit = destroyDuringATransition(t) }) || hit {
+			return
+		}
+	}
+	t.Errorf("none of %d kills has hit the transition", tries)
+}
+
+// endInATransition tells whether some log has a transition, and none its handover.
+func (r *rig) endInATransition(logs []merkle.Nodes) bool {
+	kinds := map[entry.Kind]bool{}
+	for _, nodes := range logs {
+		log := nodes.(*ledger.Ledger)
+		for position := range log.Size() {
+			e, err := log.Entry(position)
+			r.must(err)
+			kinds[entry.KindOf(e)] = true
+		}
+	}
+	return kinds[entry.KindTransition] && !kinds[entry.KindHandover]
+}
+
+// Long links make the transition last 200 ms, so that a kill can be aimed at it. The survivors' logs tell whether it has hit.
+func destroyDuringATransition(t *testing.T) (hit bool) {
 	r, links := newProxiedRig(t, 6)
 	id, decider, err := r.Canvass(r.ctx, governance.Action{Nodes: governance.NodeChange{Retire: []string{"n5", "n6"}}})
 	r.must(err)
@@ -192,12 +220,10 @@ func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
 	voting, giveUp := context.WithCancel(r.ctx)
 	var voter sync.WaitGroup
 	voter.Go(func() { _ = r.Vote(voting, decider, id) }) // its receipt may never come
-	r.await("n1 is in the transition", func() bool {
+	r.await("n1 is in the transition, or past it", func() bool {
 		status, err := watcher.NodeStatus(r.ctx, "n1")
-		if err == nil && status.Sets == nil && slices.ContainsFunc(watcher.KnownDirectory().Nodes, func(p governance.Peer) bool { return p.Role == governance.Retired }) {
-			t.Skip("the machine stalled, and the transition passed unseen")
-		}
-		return err == nil && status.Sets != nil
+		isRetired := func(p governance.Peer) bool { return p.Role == governance.Retired }
+		return err == nil && (status.Sets != nil || slices.ContainsFunc(watcher.KnownDirectory().Nodes, isRetired))
 	})
 	time.Sleep(50 * time.Millisecond) // for its disk
 	r.must(r.Kill(r.Nodes()...))
@@ -206,11 +232,11 @@ func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
 	r.destroy("n2", "n3", "n4", "n5")
 	done, survivors := r.recover()
 	r.judge(done, survivors...)
-	if ends := done.Plan.Ends(); len(ends) != 2 {
-		t.Skip("the machine stalled, and the kill came after the transition")
-	} else if !ends[0].Has("n6") || ends[1].Has("n6") {
+	hit = r.endInATransition(survivors)
+	if ends := done.Plan.Ends(); hit && len(ends) != 2 || len(ends) == 2 && (!ends[0].Has("n6") || ends[1].Has("n6")) {
 		t.Errorf("the order ends %v", ends)
 	}
+	return hit
 }
 
 // The one surviving copy ends inside the transition, while the clients have gone on with the next set.

@@ -79,7 +79,15 @@ func (w *Witness) Say(format string, args ...any) {
 
 // Incident records a failure that the driver saw. It says so too, since the run may not reach a verdict.
 func (w *Witness) Incident(format string, args ...any) {
-	incident := record.Incident{At: record.Now(), What: fmt.Sprintf(format, args...)}
+	w.note(record.Incident{At: record.Now(), What: fmt.Sprintf(format, args...)})
+}
+
+// Late is Incident for an answer that has not come within the bound.
+func (w *Witness) Late(format string, args ...any) {
+	w.note(record.Incident{At: record.Now(), What: fmt.Sprintf(format, args...), Late: true})
+}
+
+func (w *Witness) note(incident record.Incident) {
 	w.Say("INCIDENT: %s", incident.What)
 	w.Add(func(r *record.Record) { r.Incidents = append(r.Incidents, incident) })
 }

@@ -154,6 +154,7 @@ func (f Fault) String() string { return fmt.Sprintf("%s %v %v–%v", f.Kind, f.N
 type Incident struct {
 	At   Instant
 	What string
+	Late bool // all that is wrong is that an answer has not come within the bound
 }
 
 // Pressure is a sample of how busy the driver's machine was. It excuses nothing.

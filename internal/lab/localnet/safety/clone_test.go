@@ -2,7 +2,6 @@ package safety
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net"
 	"os/exec"
@@ -21,10 +20,12 @@ import (
 
 // lostWrite returns an error if nodes that lack the saved record commit a write.
 func (r *rig) lostWrite(c *client.Client) error {
-	if put(r.within(time.Minute), c, "key", "rival") != nil {
+	if err := put(r.within(time.Minute), c, "key", "rival"); client.ResultOf(err) == client.Refused {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return errors.New("a record that was saved has been created again by another member")
+	return known.Symptom("a record that was saved has been created again by another member")
 }
 
 // saveWithout has all voters but one save a record. It returns a copy of n2's machine, with its counter, from before that.

@@ -1,15 +1,33 @@
-"""Runs a scenario of the fault suite that is known to make writes late."""
-import re, subprocess, sys
-from tw import TMP, binary, need, verdict
+"""Runs a scenario of the fault suite that is known to make writes late. Any other broken promise is another bug."""
+import json, re, subprocess
+from tw import TMP, binary, need, verdict, worse
 
-ABOUT_TIME = {"two-seconds", "valid-writes-saved", "recovers"}
+LATE = "two-seconds"
+
+
+def only_lateness(report):
+    """Returns the report's examples of late writes."""
+    if others := {promise: broken["examples"] for promise, broken in report["violations"].items() if promise != LATE}:
+        worse(json.dumps(others, indent=2))
+    need(report["faults"], "the run had no fault")
+    return report["violations"].get(LATE, {"examples": []})["examples"]
+
+
+def play(command, flags):
+    done = subprocess.run([binary("tidewater-faults"), command, TMP / "run", *flags.split()], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    need(done.returncode in (0, 1), done.stdout[-3000:])
+    return json.loads((TMP / "run/report.json").read_text())
 
 
 def is_late(command, flags):
-    done = subprocess.run([binary("tidewater-faults"), command, TMP / "run", *flags.split()], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    need(done.returncode in (0, 1), done.stdout[-300:])
-    broken = set(re.findall(r"(?m)^BROKEN +([a-z-]+)", done.stdout))
-    if broken - ABOUT_TIME:
-        print(done.stdout[-3000:], f"\nthis is no known issue: {', '.join(broken - ABOUT_TIME)} broke")
-        sys.exit(3)
-    verdict(not broken, "".join(re.findall(r"worst with majorities up \S+", done.stdout)[-1:]))
+    report = play(command, flags)
+    verdict(not only_lateness(report), f"the worst wait with majorities up is {report['worst_able_wait_ns'] / 1e9:.2f} s")
+
+
+def stalls(flags):
+    """On pipes that carry a fraction of the load, some write should still be saved in every 2 s, and none that the leader has taken should wait for seconds."""
+    report = play("regions", flags)
+    late = only_lateness(report)
+    need("too-narrow" in report["faults"], "the pipes were never too narrow")
+    waited = [line for log in (TMP / "run/net/nodes").glob("*/log") for line in re.findall(r"an entry has waited \d+s to commit", log.read_text(errors="replace"))]
+    verdict(not late + waited, (late + waited + ["the report names no stall"])[0])
