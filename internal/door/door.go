@@ -9,7 +9,10 @@ import (
 )
 
 // Patience is how long a caller waits. It is counted in Steps, so that a pause of the whole program is only one of them.
-const Patience, Step = 2 * time.Second, 100 * time.Millisecond
+const (
+	Patience = 2 * time.Second
+	Step     = 100 * time.Millisecond
+)
 
 // ErrHangs means that a visit has outlasted a caller's patience. The caller's work may still be done later.
 var ErrHangs = fmt.Errorf("the disk has not answered for %v", Patience)

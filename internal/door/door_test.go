@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/door"
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestCallersShareAVisitAndNeverWaitLongForOneThatHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var visits []int
 		disk, one := make(chan error), func(work *int) { *work++ }
 		d := door.New(func(work int) error {
