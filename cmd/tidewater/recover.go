@@ -73,6 +73,7 @@ type recoverySummary struct {
 	Codes       []governance.Code      `json:"codes,omitempty"`
 	Ends        []entry.NodeSet        `json:"ends"`
 	Needs       governance.Threshold   `json:"needs"`
+	Signers     []string               `json:"signers"`
 	Bears       bool                   `json:"bears_dishonest_member"`
 	Losses      []recovery.Loss        `json:"losses"`
 	Sources     []*pool.Source         `json:"sources"`
@@ -83,7 +84,7 @@ func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recov
 	return &recoverySummary{
 		From:   p.From,
 		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: p.Time,
-		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Bears: governance.BearsDishonestMember(p.Set),
+		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Signers: p.Signers, Bears: governance.BearsDishonestMember(p.Set),
 		Losses: append([]recovery.Loss{}, p.Losses...), Sources: p.Sources, Objections: objections,
 	}
 }
@@ -101,6 +102,7 @@ func (s *recoverySummary) write(w io.Writer) {
 	fmt.Fprintf(w, "The recovery of ledger %v will:\n", s.Ledger)
 	writeItems(w, steps)
 	fmt.Fprintf(w, "It takes %v, as signatures of members that own a majority of each set that it ends.\n", s.Needs)
+	fmt.Fprintf(w, "The order is made of the signatures of %s.\n", strings.Join(s.Signers, ", "))
 	fmt.Fprintf(w, "The new voters %sbear a dishonest member.\n", onlyIf(!s.Bears, "do not "))
 	s.writeSources(w)
 	var risks []string

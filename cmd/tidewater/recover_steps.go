@@ -40,6 +40,7 @@ base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 	}
 	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
 	cards := flags.StringArray("voter", nil, "the signed `card` of a new voter, or its folder; give one for each")
+	signers := flags.StringSlice("signer", nil, "`names` of the members whose signatures make the order (default: the fewest that suffice, the owners of the first voters first)")
 	replaces := flags.StringArray("replaces", nil, "the `file` of an earlier plan that some members have signed; may be repeated")
 	out := flags.String("out", "recovery", "a new `folder` for the plan and the base, with room for the ledger's state meanwhile")
 	require(cmd, "voter")
@@ -54,7 +55,8 @@ base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 		}
 		inputs := recovery.Inputs{
 			Genesis: g.Genesis, Trust: g.trust, Now: entry.TimeOf(time.Now()), Progress: reportProgress("entries"),
-			Nodes: func(*governance.Roster) ([]governance.Admission, error) { return voters, nil },
+			Nodes:   func(*governance.Roster) ([]governance.Admission, error) { return voters, nil },
+			Signers: func(*governance.Roster) []string { return *signers },
 		}
 		for _, path := range *replaces {
 			earlier, err := readNamed(path, recovery.ParsePlan)
@@ -172,7 +174,7 @@ func (a *app) reviewPlan(ctx context.Context, path string, signer *recovery.Sign
 }
 
 func (a *app) orderRecoveryCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "order PLAN SIGNATURE...", Short: "Join a plan and enough members' signatures into the recovery order", Args: cobra.MinimumNArgs(2)}
+	cmd := &cobra.Command{Use: "order PLAN SIGNATURE...", Short: "Join a plan and its signers' signatures into the recovery order", Args: cobra.MinimumNArgs(2)}
 	out := cmd.Flags().String("out", "order.json", "the `file` to write")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		plan, err := readNamed(args[0], recovery.ParsePlan)
@@ -184,7 +186,7 @@ func (a *app) orderRecoveryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		order, err := recovery.AssembleOnce(filepath.Dir(args[0]), plan, signatures)
+		order, err := recovery.MakeOrder(plan, signatures)
 		if err != nil {
 			return err
 		}
@@ -270,9 +272,13 @@ func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) er
 			fmt.Fprintf(w, "Installed in %s: %s\n", a.as, describeRecovery(told))
 		}
 		for _, name := range slices.Sorted(maps.Keys(roles)) {
-			if roles[name] == recovery.RoleVoter {
+			switch roles[name] {
+			case recovery.RoleVoter:
 				fmt.Fprintf(w, "Installed in node %s, a new voter. Start it with 'tidewater node run'.\n", name)
-			} else {
+			case recovery.RoleEmptyVoter:
+				fmt.Fprintf(w, "Installed in node %s, but its empty data folder was not filled, since the node may have run. Put its data back if that exists. "+
+					"Otherwise it catches up only while a majority of the other voters runs.\n", name)
+			case recovery.RoleJoiner:
 				fmt.Fprintf(w, "Installed in node %s. The order does not name it, so it joins once the members have voted for it.\n", name)
 			}
 		}

@@ -1,17 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/files"
-	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -21,24 +16,20 @@ type Signature struct {
 	entry.Consent
 }
 
-// AssembleOnce is Assemble, and keeps the order in a folder. If that has an order of the plan already, it returns that one.
-// Orders with different signers have one fingerprint, but are different entries, so their nodes could not work together.
-func AssembleOnce(dir string, p *Plan, signatures []*Signature) (*receipt.Order, error) {
-	order, err := Assemble(p, signatures)
-	if err != nil {
-		return nil, err
+// MakeOrder returns the one order of a plan. It takes the signatures of the signers that the plan names, and passes over the rest.
+func MakeOrder(p *Plan, signatures []*Signature) (*receipt.Order, error) {
+	if len(p.Signers) == 0 {
+		return nil, errEarlierRelease
 	}
-	path := filepath.Join(dir, fmt.Sprintf("order-%.16s.made", p.Fingerprint()))
-	made, err := audit.ReadFile(path, receipt.ParseOrder)
-	if errors.Is(err, fs.ErrNotExist) {
-		return order, files.Replace(path, order.Marshal(), 0o644)
-	} else if err == nil {
-		_, err = made.Verify(p.Ledger(), p.Fingerprint())
+	named := slices.DeleteFunc(slices.Clone(signatures), func(s *Signature) bool { return !slices.Contains(p.Signers, s.Member) })
+	missing := slices.DeleteFunc(slices.Clone(p.Signers), func(member string) bool {
+		return slices.ContainsFunc(named, func(s *Signature) bool { return s.Member == member })
+	})
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("%w: the plan also needs the signature of %s. If that cannot be had, plan again with the same new nodes, and name others with --signer",
+			receipt.ErrTooFewSigners, strings.Join(missing, ", "))
 	}
-	if err != nil {
-		return nil, fmt.Errorf("an order of this plan was made before, and its copy is damaged. Use the one that you have sent out or, if you have sent none, delete %s: %w", path, err)
-	}
-	return made, nil
+	return Assemble(p, named)
 }
 
 // Assemble joins a plan and enough of its signatures into the order.
@@ -55,15 +46,22 @@ func Assemble(p *Plan, signatures []*Signature) (*receipt.Order, error) {
 	if err := receipt.CheckConsents(p.Ledger(), o, p.Ends()...); err != nil {
 		return nil, err
 	}
-	var signers []governance.Member
-	for _, name := range o.Signers() {
-		signers = append(signers, governance.Member{Name: name, Class: p.Classes[name]})
-	}
-	if !p.Threshold.MetBy(signers) {
-		return nil, fmt.Errorf("%w: the order takes %v", receipt.ErrTooFewSigners, p.Threshold)
+	if err := p.checkThreshold(o.Signers()); err != nil {
+		return nil, err
 	}
 	order := &receipt.Order{Entries: append(slices.Clone(p.before.Entries), o.Entry()), Lineage: p.before.Lineage}
 	order.Lineage.Links = append(slices.Clone(order.Lineage.Links), p.Link(p.Ledger()))
 	_, err := order.Verify(p.Ledger(), p.Fingerprint())
 	return order, err
+}
+
+func (p *Plan) checkThreshold(names []string) error {
+	var signers []governance.Member
+	for _, name := range names {
+		signers = append(signers, governance.Member{Name: name, Class: p.Classes[name]})
+	}
+	if !p.Threshold.MetBy(signers) {
+		return fmt.Errorf("%w: the order takes %v", receipt.ErrTooFewSigners, p.Threshold)
+	}
+	return nil
 }

@@ -42,8 +42,9 @@ type Role string
 
 // The roles.
 const (
-	RoleVoter  Role = "voter"  // the order names it, and it has been given the base
-	RoleJoiner Role = "joiner" // it gets the ledger from the others
+	RoleVoter      Role = "voter"       // the order names it, and it has been given the base
+	RoleEmptyVoter Role = "empty-voter" // the order names it, but it may have run and has lost its data, so it must catch up from the others
+	RoleJoiner     Role = "joiner"      // it gets the ledger from the others
 )
 
 // Run checks everything, and only then installs the order. It may be repeated, and returns each node's role by its name.
@@ -55,6 +56,11 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 		}
 		if _, err := in.has(dir); err != nil {
 			return nil, err
+		}
+		if signed, _ := LastSigned(dir); signed != nil { // If that copy is damaged, the operator has named the fingerprint.
+			if err := signed.checkOwnOrder(in.Trust.Order()); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, dir := range in.Nodes {
@@ -96,8 +102,7 @@ func (in *Installation) has(dir string) (bool, error) {
 	return installed.Has(dir, in.Genesis, in.Trust)
 }
 
-// examine tells what a node is to the order, and whether its disk is due to be founded. That is done only once, since a
-// wiped disk founded anew would pass for whole.
+// examine tells what a node is to the order, and whether its disk is due to be founded.
 func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error) {
 	name := n.Settings.Name
 	has, err := in.has(n.Dir)
@@ -107,23 +112,41 @@ func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error
 		return "", false, err
 	case named && voter.Key != n.Settings.Key:
 		return "", false, fmt.Errorf("the order has a node %s with other keys than those in %s", name, n.Dir)
-	case named && !has && in.Base == "":
-		return "", false, fmt.Errorf("node %s is a new voter, and needs the base: name that file with --base", name)
-	case named && has && !n.Ended():
-		return RoleVoter, false, in.checkSameSigners(n)
 	case named && !n.Ended():
-		return RoleVoter, true, nil
+		return in.examineVoter(n, has)
 	case n.Ended() || slices.ContainsFunc(in.Trust.Sets(), func(set entry.NodeSet) bool { return set.Has(name) }):
 		return "", false, fmt.Errorf("node %s is an old node, which must never run again: delete its signing.key if that is still there, and install the order in a new node", name)
 	}
 	return RoleJoiner, false, nil
 }
 
+// examineVoter founds a disk only for a node that has never counted, since a wiped disk founded anew would pass for whole. A counter
+// that was lost is blank too. So once the order is installed, the counter must be the one that was begun then, and the node never started.
+func (in *Installation) examineVoter(n *nodedir.Node, installedBefore bool) (role Role, due bool, err error) {
+	filled := ledger.HoldsLog(vfs.Default, datadir.Config{FS: vfs.Default, Dir: n.DataDir}.LedgerDir())
+	if installedBefore && filled {
+		return RoleVoter, false, in.checkSameSigners(n)
+	}
+	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
+		return "", false, fmt.Errorf("node %s: %w", n.Settings.Name, err)
+	}
+	counted, _, err := platform.Peek(n.Settings.Platform, platform.Owner{Ledger: in.Genesis.ID(), Node: n.Settings.Name})
+	due = counted.Sync == 0 && (!installedBefore || counted.Start > 0 && n.New())
+	switch {
+	case err != nil:
+		return "", false, err
+	case due && in.Base == "":
+		return "", false, fmt.Errorf("node %s is a new voter, and needs the base: name that file with --base", n.Settings.Name)
+	case !due && !filled:
+		return RoleEmptyVoter, false, nil
+	}
+	return RoleVoter, due, nil
+}
+
 // checkSameSigners refuses to pass off one order of a plan for another that is in a voter's ledger already.
 func (in *Installation) checkSameSigners(n *nodedir.Node) error {
 	present, err := installed.Trust(n.Dir, in.Genesis)
-	folder := datadir.Config{FS: vfs.Default, Dir: n.DataDir}
-	if err != nil || slices.Equal(present.Order().Consents, in.Trust.Order().Consents) || !ledger.HoldsLog(vfs.Default, folder.LedgerDir()) {
+	if err != nil || slices.Equal(present.Order().Consents, in.Trust.Order().Consents) {
 		return err
 	}
 	return fmt.Errorf("node %s was installed with another order of this plan, signed by %s, and all nodes need the same one. If a majority of the new nodes "+
@@ -157,16 +180,13 @@ func (in *Installation) found(ctx context.Context, founders []*nodedir.Node) err
 }
 
 func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, file io.Reader) (err error) {
-	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
-		return err
-	}
 	counter, err := platform.OpenNodeCounter(vfs.Default, in.Genesis, n)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, counter.Close()) }()
-	if !counter.Blank() { // It has run under this order, and has lost only its copy of the file.
-		return nil
+	if !counter.Blank() { // A copy of the node's folder has run since it was examined.
+		return platform.ErrHasRun
 	}
 	if err := counter.Claim(); err != nil {
 		return err

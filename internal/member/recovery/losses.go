@@ -39,7 +39,7 @@ func (l Loss) String() string {
 	case l.Saved:
 		return fmt.Sprintf("%s shows that %d entries were committed, and the base lacks some of them", l.Source, l.Size)
 	}
-	return fmt.Sprintf("%s has had a log of %d entries, and the base lacks its last ones", l.Source, l.Size)
+	return fmt.Sprintf("%s has had a log of %d entries, and the base lacks its last ones, which may have been saved", l.Source, l.Size)
 }
 
 // lossesIn returns what the plan's base, whose tree is given, is not shown to hold of a pool.

@@ -43,9 +43,6 @@ func (p *Plan) Objections() []Objection {
 	if p.From > 0 {
 		objections = append(objections, Objection{Risk: RiskLoss, Reason: p.DescribeStart()})
 	}
-	if len(p.Sources) == 0 {
-		objections = append(objections, Objection{Risk: RiskLoss, Reason: "the plan is of an earlier release, and does not say which of its sources could be read"})
-	}
 	return objections
 }
 

@@ -4,13 +4,14 @@
 //  1. Each stops its old nodes, makes a new one, and sends out its card and whatever it has of the ledger.
 //  2. Anyone pools those, and plans the order on the best log (Inputs.Save).
 //  3. Each compares the plan with what it knows, ends its old nodes, and signs (Review, Sign).
-//  4. Anyone gathers the signatures into the order (Assemble).
+//  4. Anyone gathers the signatures into the order (MakeOrder).
 //  5. Each installs the order in its profiles and its new node (Installation).
 //
 // journal/decisions/recovery-orders.md says why none of this lets one member, or a past roster, fork the ledger.
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,9 @@ type Inputs struct {
 	Trust   *receipt.Trust // by the genesis, and by the order of the last recovery
 	Pool    *pool.Pool
 	// Nodes gives the new voters, once the roster at the base is known.
-	Nodes   func(*governance.Roster) ([]governance.Admission, error)
+	Nodes func(*governance.Roster) ([]governance.Admission, error)
+	// Signers gives the members whose signatures make the order. If it is nil or gives none, the plan chooses them.
+	Signers func(*governance.Roster) []string
 	Earlier []*Plan // plans that some members have signed, and that this one replaces
 	Now     entry.Time
 	// Progress may be nil.
@@ -154,7 +157,11 @@ func (d *Inputs) planOn(base *candidate) (*Plan, error) {
 	p.Plan = *terms
 	noteStranded(d.Pool, base.Size)
 	p.Losses, p.Sources = p.lossesIn(d.Pool, base.tree), d.Pool.Sources
-	return p, p.fit()
+	var chosen []string
+	if d.Signers != nil {
+		chosen = d.Signers(roster)
+	}
+	return p, cmp.Or(p.nameSigners(roster, chosen), p.fit())
 }
 
 // setsHeardOf returns the node sets that the pool's proofs and the earlier plans name.

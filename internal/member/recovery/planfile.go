@@ -23,6 +23,7 @@ type Plan struct {
 	// The rest is the planner's word, and is not signed. apply works the first two out for itself.
 	Classes   map[string]governance.Class // of the electors
 	Threshold governance.Threshold
+	Signers   []string       // those whose signatures make the order, in ascending order
 	Losses    []Loss         // of the pool
 	Sources   []*pool.Source // how far each could be read
 	From      uint64         // the size at which the file of the base starts from a state; 0 if it has the whole history
@@ -34,6 +35,7 @@ type planFile struct {
 	Before    receipt.Order               `json:"before"`
 	Classes   map[string]governance.Class `json:"classes"`
 	Threshold governance.Threshold        `json:"threshold"`
+	Signers   []string                    `json:"signers,omitempty"`
 	Losses    []Loss                      `json:"losses"`
 	Sources   []*pool.Source              `json:"sources,omitempty"`
 	From      uint64                      `json:"from,omitempty"`
@@ -41,7 +43,7 @@ type planFile struct {
 
 // Marshal returns the plan's file.
 func (p *Plan) Marshal() []byte {
-	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses, p.Sources, p.From})
+	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Signers, p.Losses, p.Sources, p.From})
 }
 
 // ParsePlan reads a plan's file.
@@ -60,7 +62,10 @@ func ParsePlan(text []byte) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses, Sources: file.Sources, From: file.From}
+	p := &Plan{
+		Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold,
+		Signers: file.Signers, Losses: file.Losses, Sources: file.Sources, From: file.From,
+	}
 	if p.Recovery, err = governance.DecodeRecovery(o.Details); err != nil {
 		return nil, err
 	}

@@ -2,15 +2,22 @@ package recovery_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
-	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
 func TestAnOrderNeedsTheRulesAndTheOwnersOfAMajority(t *testing.T) {
@@ -152,9 +159,7 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	check(t, err, "has signed a rival plan")
 
 	install := func(p *recovery.Plan) error {
-		order := must(recovery.Assemble(p, s.signatures(p, owners)))
-		in := recovery.Installation{Genesis: s.Genesis, Order: order, Trust: must(order.Verify(s.Genesis.ID(), p.Fingerprint())), Profiles: []string{signer.Profile.Dir}}
-		_, err := in.Run(t.Context())
+		_, err := s.installation(p, owners, signer.Profile.Dir).Run(t.Context())
 		return err
 	}
 	check(t, install(first), "")
@@ -170,10 +175,10 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 }
 
 func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
-	s, dir := newScene(t), t.TempDir()
+	s := newScene(t)
 	plan, _ := s.plan(s.inputs(newVoters))
-	first := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, owners)))
-	second := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, []int{0, 1, 2, 3, 4})))
+	first := must(recovery.MakeOrder(plan, s.signatures(plan, owners)))
+	second := must(recovery.MakeOrder(plan, s.signatures(plan, []int{0, 1, 2, 3, 4})))
 	if string(first.Marshal()) != string(second.Marshal()) {
 		t.Error("the plan has two orders")
 	}
@@ -182,15 +187,95 @@ func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
 func TestAFingerprintNamesOneEntry(t *testing.T) {
 	s := newScene(t)
 	plan, _ := s.plan(s.inputs(newVoters))
-	known.Bug(t, "two-orders-of-one-plan", func() error {
-		made := func(members ...int) *receipt.Trust {
-			return must(must(recovery.AssembleOnce(t.TempDir(), plan, s.signatures(plan, members))).Installed(s.Genesis.ID()))
+	made := map[string]bool{}
+	for subset := range 1 << len(s.Members) {
+		members := slices.DeleteFunc([]int{5, 4, 3, 2, 1, 0}, func(member int) bool { return subset&(1<<member) == 0 })
+		if order, err := recovery.MakeOrder(plan, s.signatures(plan, members)); err == nil {
+			made[string(order.Marshal())] = true
 		}
-		if a, b := made(owners...), made(0, 1, 2, 3, 4); a.Fingerprint() == b.Fingerprint() && string(a.Order().Entry()) != string(b.Order().Entry()) {
-			return known.Symptom("two members have made different orders with one fingerprint")
+	}
+	if len(made) != 1 {
+		t.Errorf("the members can make %d orders of one plan", len(made))
+	}
+	signer := s.signer()
+	must(signer.Sign(plan))
+	_, err := s.installation(plan, []int{0, 1, 2, 3, 4}, signer.Profile.Dir).Run(t.Context())
+	check(t, err, "the plan that you signed names")
+}
+
+func TestAPlanNamesOnlySignersThatSuffice(t *testing.T) {
+	s := newScene(t)
+	s.NewNode("x1", s.Members[4].Name)
+	s.NewNode("x2", s.Members[5].Name)
+	for _, step := range s.Pass(s.machine.Roster(), s.ChangeNodes([]string{"x1", "x2"}, []string{"n1", "n2"})) {
+		s.write(step.Member, step.Write)
+	}
+	s.seal()
+	inputs := s.inputs(newVoters)
+	plan, base := s.plan(inputs)
+	for subset := 1; subset < 1<<len(s.Members); subset++ {
+		members := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(member int) bool { return subset&(1<<member) == 0 })
+		var names []string
+		for _, member := range members {
+			names = append(names, s.Members[member].Name)
 		}
-		return nil
-	})
+		inputs.Signers = func(*governance.Roster) []string { return names }
+		_, refused := inputs.Plan(t.Context(), io.Discard)
+		failed := s.install(plan, base, members)
+		if slices.Sort(names); (refused == nil) != (failed == nil) || failed != nil && slices.Equal(names, plan.Signers) {
+			t.Errorf("for %v the plan says %v, and the installation %v", names, refused, failed)
+		}
+	}
+}
+
+func TestABetterPlanIsSignedOnlyIfItCanBeInstalled(t *testing.T) {
+	s := newScene(t)
+	first, _ := s.plan(s.inputs(newVoters))
+	s.save("overlooked")
+	better, base := s.plan(s.inputs(newVoters))
+	signer := s.signer()
+	must(signer.Sign(first))
+	must(s.review(signer, better, base))
+	must(s.installation(first, owners, signer.Profile.Dir).Run(t.Context()))
+	_, err := s.review(signer, better, base)
+	check(t, err, "--replaces")
+}
+
+func TestARepeatedInstallFillsOnlyANodeThatHasNeverRun(t *testing.T) {
+	s := newScene(t)
+	plan, base := s.plan(s.inputs(newVoters))
+	in := s.installation(plan, owners)
+	in.Base = filepath.Join(t.TempDir(), recovery.BaseFile)
+	check(t, os.WriteFile(in.Base, base, 0o600), "")
+	for name, since := range map[string]func(*nodedir.Node) error{
+		"nothing": func(*nodedir.Node) error { return nil },
+		"a start": (*nodedir.Node).EndNew,
+		"the loss of its counter": func(n *nodedir.Node) error {
+			check(t, os.RemoveAll(n.Settings.Platform), "")
+			_, err := platform.OpenOrCreate(n.Settings.Platform)
+			return err
+		},
+	} {
+		n := s.newVoter("n5")
+		in.Nodes = []string{n.Dir}
+		must(in.Run(t.Context()))
+		check(t, errors.Join(os.RemoveAll(n.DataDir), since(n)), "")
+		role, filled := must(in.Run(t.Context()))["n5"], ledger.HoldsLog(vfs.Default, filepath.Join(n.DataDir, "ledger"))
+		if filled != (name == "nothing") || filled != (role == recovery.RoleVoter) {
+			t.Errorf("after %s the node is called a %s; it is filled: %v", name, role, filled)
+		}
+	}
+}
+
+func TestAPlanOfTheLastReleaseIsStillRead(t *testing.T) {
+	s := newScene(t)
+	signer, file := s.signer(), must(os.ReadFile("testdata/plan-0.4.0.json"))
+	check(t, os.WriteFile(filepath.Join(signer.Profile.Dir, "signed-plan.json"), file, 0o600), "")
+	rival, base := s.plan(s.inputs(otherVoters))
+	_, err := s.review(signer, rival, base)
+	check(t, err, "has signed a rival plan")
+	_, err = recovery.MakeOrder(must(recovery.ParsePlan(file)), nil)
+	check(t, err, "have it made again")
 }
 
 func FuzzPlan(f *testing.F) {

@@ -19,6 +19,8 @@ import (
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -135,6 +137,21 @@ func (s *scene) install(p *recovery.Plan, base []byte, members []int) error {
 		return err
 	}
 	return recovery.CheckBase(s.t.Context(), state.Config{Genesis: s.Genesis}, must(order.Verify(s.Genesis.ID(), p.Fingerprint())), bytes.NewReader(base), nil)
+}
+
+// installation has members sign a plan, and is ready to put the order into some profiles.
+func (s *scene) installation(p *recovery.Plan, members []int, profiles ...string) *recovery.Installation {
+	order := must(recovery.Assemble(p, s.signatures(p, members)))
+	return &recovery.Installation{Genesis: s.Genesis, Order: order, Trust: must(order.Verify(s.Genesis.ID(), p.Fingerprint())), Profiles: profiles}
+}
+
+// newVoter makes a folder that names the key of one of the scene's nodes. An installation needs no secret of it.
+func (s *scene) newVoter(name string) *nodedir.Node {
+	host := must(platform.OpenOrCreate(s.t.TempDir()))
+	n := must(nodedir.Create(filepath.Join(s.t.TempDir(), name), nodedir.Settings{Name: name, Owner: "bank1", Listen: "127.0.0.1:7405", Platform: host.Dir}))
+	check(s.t, os.Remove(filepath.Join(n.Dir, "signing.key")), "")
+	check(s.t, nodedir.EditSettings(n.Dir, func(settings *nodedir.Settings) { settings.Key = s.NodeKey(name).Public() }), "")
+	return n
 }
 
 // review has a member read a plan and its base.

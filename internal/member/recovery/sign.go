@@ -42,7 +42,9 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if p.Ledger() != s.Genesis.ID() {
 		return nil, fmt.Errorf("the plan: %w", receipt.ErrOtherLedger)
 	}
-	if s.Base == "" {
+	if len(p.Signers) == 0 {
+		return nil, errEarlierRelease
+	} else if s.Base == "" {
 		return nil, errors.New("only the base can show that a plan keeps your history, so name that file with --base")
 	}
 	trust, err := installed.Trust(s.Profile.Dir, s.Genesis)
@@ -55,7 +57,7 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	}
 	defer own.Close()
 	seen, err := client.StoredSession(s.Profile, trust)
-	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
+	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkInstalled(p, trust), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
 	base, err := p.hashFile(ctx, s.Base, own)
@@ -92,6 +94,24 @@ func (s *Signer) checkSets(p *Plan, known []entry.NodeSet) error {
 		}
 	}
 	return nil
+}
+
+// checkInstalled refuses a plan whose order could not take the place of the one in the profile. The nodes of an order that has
+// been made may have run, so a plan must follow that order or end them, even if it would name the very same nodes.
+func (s *Signer) checkInstalled(p *Plan, trust *receipt.Trust) error {
+	o := trust.Order()
+	if o == nil || trust.Fingerprint() == p.Fingerprint() || slices.ContainsFunc(p.Recovery.Ended, o.Set.Equal) {
+		return nil
+	}
+	follows := func(link entry.Link) bool {
+		return link.Fingerprint != nil && *link.Fingerprint == o.Fingerprint(p.Ledger())
+	}
+	if slices.ContainsFunc(p.before.Lineage.Links, follows) {
+		return nil
+	}
+	return fmt.Errorf("%s has installed the order with fingerprint %s, whose nodes (%s) may have run, and this plan neither follows it nor ends them. "+
+		"Make new nodes, and have the planner name the plan of that order with 'tidewater recover plan --replaces'",
+		s.Profile.Name, trust.Fingerprint(), strings.Join(governance.Names(o.Set), ", "))
 }
 
 // LastSigned returns the last plan that a profile has signed, or nil.

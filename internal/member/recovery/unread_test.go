@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -219,5 +220,21 @@ func TestABaseStartsAtTheSnapshotInABucket(t *testing.T) {
 	h.mustKeep(59, bucket, disk, older)
 	if plan, _ := h.mustKeep(2, bucket, older); !doubts(plan, bucket) {
 		t.Errorf("nothing is said of a snapshot that could not be used: %v", plan.Sources)
+	}
+}
+
+func TestADiskThatAnEarlierRecoveryHasMadeVoidIsNoFork(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	first, base := h.mustKeep(30, h.export(newPath(t), 30))
+	in, n := h.installation(first, owners), h.newVoter("n5")
+	in.Base, in.Nodes = newPath(t), []string{n.Dir}
+	check(t, os.WriteFile(in.Base, base, 0o600), "")
+	must(in.Run(t.Context()))
+
+	d := h.inputs(otherVoters)
+	d.Trust, d.Pool = in.Trust, must(pool.Open(t.Context(), h.Genesis, in.Trust, h.disk(newPath(t), 35, 39), n.Dir))
+	defer d.Pool.Close()
+	if second := must(d.Save(t.Context(), newPath(t))); second.Base.Size != first.Base.Size+1 || len(second.Objections()) > 0 {
+		t.Errorf("the second base has %d entries: %v", second.Base.Size, second.Objections())
 	}
 }

@@ -64,7 +64,7 @@ func RecoverGivingUp(ctx context.Context, local *localnet.Network, sources, give
 	if err != nil {
 		return nil, err
 	}
-	order, err := recovery.Assemble(plan, signatures)
+	order, err := recovery.MakeOrder(plan, signatures)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 		return nil, err
 	}
 	defer inputs.Pool.Close()
-	inputs.Nodes = n.replaceVoters
+	inputs.Nodes, inputs.Signers = n.replaceVoters, n.signers
 	return inputs.Save(ctx, dir)
 }
 
@@ -176,11 +176,29 @@ func (n network) replaceVoters(roster *governance.Roster) (nodes []governance.Ad
 	return nodes, nil
 }
 
+// governing returns an elector's profile, or nil if the network lacks its governance key.
+func (n network) governing(elector entry.Elector) *client.Profile {
+	profile, err := client.LoadGoverningProfile(n.Profile(elector.Name))
+	if err != nil || profile.GovernanceKey == nil || profile.GovernanceKey.Public() != elector.Key {
+		return nil
+	}
+	return profile
+}
+
+func (n network) signers(roster *governance.Roster) (members []string) {
+	for _, m := range roster.Electorate() {
+		if n.governing(entry.Elector{Name: m.Name, Key: m.GovernanceKey().Public}) != nil {
+			members = append(members, m.Name)
+		}
+	}
+	return members
+}
+
 // review has every member review the plan before any signs, since signing erases keys.
 func (n network) review(ctx context.Context, done *Recovered, base string) (signers []*recovery.Signer, err error) {
 	for _, elector := range done.Plan.Electors {
-		profile, err := client.LoadGoverningProfile(n.Profile(elector.Name))
-		if err != nil || profile.GovernanceKey == nil || profile.GovernanceKey.Public() != elector.Key {
+		profile := n.governing(elector)
+		if profile == nil {
 			continue
 		}
 		s := &recovery.Signer{Profile: profile, Genesis: n.Genesis, Base: base, Destroyed: done.Plan.OldNodes(elector.Name), Now: entry.TimeOf(time.Now())}

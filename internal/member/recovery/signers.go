@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// An order's entry holds its signatures, and all new nodes need the same entry. So a plan names its signers, and its order has the
+// signatures of just those. Whoever makes the order then makes the same one.
+
+var errEarlierRelease = errors.New("the plan is of an earlier release, which passed over what it could not read, and named no signers: have it made again")
+
+// nameSigners takes the members that the planner has chosen. If there are none, it takes the fewest that suffice, and prefers the
+// owners of the first new voters, since their cards show that they take part.
+func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
+	signers := slices.Clone(chosen)
+	if len(chosen) == 0 {
+		var wanted []string
+		for _, node := range p.Recovery.Nodes {
+			wanted = append(wanted, node.Report.Owner)
+		}
+		for _, elector := range p.Electors {
+			wanted = append(wanted, elector.Name)
+		}
+		for _, name := range wanted {
+			if _, votes := p.Classes[name]; votes && !slices.Contains(signers, name) {
+				signers = append(signers, name)
+			}
+		}
+		for i := len(signers) - 1; i >= 0; i-- {
+			if fewer := slices.Delete(slices.Clone(signers), i, i+1); p.checkSuffice(roster, fewer) == nil {
+				signers = fewer
+			}
+		}
+	}
+	slices.Sort(signers)
+	p.Signers = slices.Compact(signers)
+	if err := p.checkSuffice(roster, p.Signers); err != nil {
+		return fmt.Errorf("no order can be made of the signatures of %s: %w", strings.Join(p.Signers, ", "), err)
+	}
+	return nil
+}
+
+// checkSuffice tells beforehand whether apply would take an order that these members have signed.
+func (p *Plan) checkSuffice(roster *governance.Roster, signers []string) error {
+	signs := func(member string) bool { return slices.Contains(signers, member) }
+	for _, name := range signers {
+		if _, votes := p.Classes[name]; !votes {
+			return fmt.Errorf("%.40q has no vote at the base", name)
+		}
+	}
+	for _, set := range roster.SetsEndedBy(p.Recovery, signs) {
+		if owned := slices.DeleteFunc(slices.Clone(set.Voters), func(v entry.Voter) bool { return !signs(v.Owner) }); len(owned) < set.Majority() {
+			return fmt.Errorf("they must own %d of the voters %s", set.Majority(), strings.Join(governance.Names(set), ", "))
+		}
+	}
+	return p.checkThreshold(signers)
+}
+
+// checkOwnOrder refuses an order that has the plan's fingerprint, and other signers than the plan names.
+func (p *Plan) checkOwnOrder(o *entry.Order) error {
+	if len(p.Signers) == 0 || o.Fingerprint(p.Ledger()) != p.Plan.Fingerprint(p.Ledger()) || slices.Equal(o.Signers(), p.Signers) {
+		return nil
+	}
+	return fmt.Errorf("the order is signed by %s, and the plan that you signed names %s. Nodes with different orders cannot work together, "+
+		"so make the order from that plan with 'tidewater recover order'", strings.Join(o.Signers(), ", "), strings.Join(p.Signers, ", "))
+}
