@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
@@ -23,7 +25,58 @@ func StandingPacks(ctx context.Context, source bucket.Source, trust *receipt.Tru
 			return err == nil && errors.Is(trust.CheckUnit(at, bundle.Entries[at-bundle.First:][:1]), receipt.ErrVoid)
 		})
 	}
-	return objects, err
+	return p.withoutStrays(objects, trust), err
+}
+
+// withoutStrays removes the void packs that a gap has cut off from the rest of their branch. To read every pack would
+// cost too much, so it looks only at those that could mislead: the last ones, and any that shares positions with another.
+func (p *packs) withoutStrays(objects []pack.Object, trust *receipt.Trust) (kept []pack.Object) {
+	if trust.Order() == nil {
+		return objects
+	}
+	slices.SortStableFunc(objects, func(a, b pack.Object) int { return cmp.Compare(a.Name.End, b.Name.End) })
+	for i, o := range slices.Backward(objects) {
+		misleads := len(kept) == 0 || kept[len(kept)-1].Name.First < o.Name.End || i > 0 && o.Name.First < objects[i-1].Name.End
+		if !misleads || !p.endsVoid(o, trust) {
+			kept = append(kept, o)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// endsVoid tells whether a pack's last entries, or its last waypoint, show it to be void.
+func (p *packs) endsVoid(o pack.Object, trust *receipt.Trust) bool {
+	page, err := p.uncheckedPage(o, o.Name.End-1)
+	if err != nil {
+		return false
+	}
+	step := uint64(1) << pack.Standard.BundleHeight
+	for end := page.End; end > page.First; end = (end - 1) / step * step {
+		if end != page.End && !page.HasWaypoint(end-1) {
+			continue
+		}
+		switch bundle, err := p.reader(o).Bundle(page.Page, end-1); {
+		case err != nil:
+			return false
+		case predatesOrder(bundle, trust):
+			return true
+		case bundle.Waypoint != nil:
+			return errors.Is(trust.CheckCertificate(bundle.Waypoint), receipt.ErrVoid) && bundle.Waypoint.Size > trust.EndedBy(bundle.Waypoint.Checkpoint).Base.Size
+		}
+	}
+	return false
+}
+
+// predatesOrder tells whether a bundle has a write that lies past an order, and is dated before it. Ledger time never runs backward.
+func predatesOrder(bundle *pack.Bundle, trust *receipt.Trust) bool {
+	for i, e := range bundle.Entries {
+		header, _, err := entry.ParseHeader(e)
+		if err == nil && slices.ContainsFunc(trust.Orders(), func(o *entry.Order) bool { return bundle.First+uint64(i) > o.Base.Size && header.Time < o.Time }) {
+			return true
+		}
+	}
+	return false
 }
 
 // withoutBranch removes the packs whose page at a position is void, and all that go on from those. A pack that cannot be read

@@ -22,7 +22,7 @@ type bucketSettings struct {
 func (n *Node) UseBucket(store *offload.Store, keepBytes int64, snapshotEvery time.Duration) {
 	n.bucket = bucketSettings{store, snapshotEvery}
 	n.Bucket = offload.New(offload.Config{
-		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log,
+		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log, Recovered: n.Installed.Order() != nil,
 		Listed: n.Peers.Listed, Census: n.recentHoldings, Spare: n.spare,
 		Signed: func(c *entry.Certificate) bool {
 			trust, err := n.trust()

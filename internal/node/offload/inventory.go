@@ -20,13 +20,22 @@ type item struct {
 	pack.Object
 	seenAt  time.Time
 	damaged bool // it failed its last check
+	checked bool
 }
 
 // note adds a pack that is in the bucket now, or changes what is known of it.
 func (v *inventory) note(o pack.Object, damaged bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.see(o, time.Now()).damaged = damaged
+	it := v.see(o, time.Now())
+	it.damaged, it.checked = damaged, true
+}
+
+// passed tells whether a pack has passed a check against the node's tree.
+func (v *inventory) passed(o pack.Object) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.ContainsFunc(v.byFirst[o.Name.First], func(it item) bool { return it.Object == o && it.checked && !it.damaged })
 }
 
 func (v *inventory) see(o pack.Object, at time.Time) *item {

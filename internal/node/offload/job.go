@@ -23,6 +23,7 @@ const (
 	upload  action = "uploaded"
 	rely    action = "read back from the bucket"
 	recheck action = "read from the bucket"
+	compare action = "compared with the ledger"
 	restore action = "copied from the bucket"
 )
 
@@ -46,6 +47,8 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		err = k.Ledger.Restore(j.pack, k.Signed, pace)
 	case rely:
 		err = k.Ledger.Rely(j.pack, func() bool { return k.mayRely(j.Segment) }, pace)
+	case compare: // Two histories that have parted differ in their last entries.
+		err = k.Ledger.CheckRemote(j.pack, ledger.Span{First: j.End - k.Ledger.BundleEntries(), End: j.End}, pace)
 	case recheck:
 		err = k.Ledger.Rely(j.pack, func() bool { return false }, pace)
 	}
@@ -58,6 +61,9 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		k.inventory.note(j.pack, true)
 	} else if err == nil && j.action != restore {
 		k.inventory.note(j.pack, false)
+	}
+	if j.action == compare && damaged { // A void pack is no failure. The upload follows.
+		return nil
 	}
 	return err
 }

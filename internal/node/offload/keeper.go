@@ -42,6 +42,8 @@ type Config struct {
 	Store     *Store
 	KeepBytes int64
 	Log       *slog.Logger
+	// Recovered says that the ledger has a recovery order. The bucket may then have void packs of any segment.
+	Recovered bool
 
 	// Listed returns every node that was ever admitted.
 	Listed func() []governance.Peer

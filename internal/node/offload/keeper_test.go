@@ -44,15 +44,15 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newRig(t *testing.T, condition badbucket.Condition) *rig {
-	for _, variable := range badbucket.Credentials {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
+// fullLedger returns a ledger that has fullPacks. Its entries differ from the usual ones from a position on.
+func fullLedger(t *testing.T, otherFrom uint64) *ledger.Ledger {
 	fs := vfs.NewMem()
 	l, err := ledger.Open(fs, "ledger", ledger.Tiny())
 	for must(t, err); l.Size() < fullPacks*l.SegmentEntries()+10; {
 		data := fmt.Append(nil, "entry ", l.Size())
+		if l.Size() >= otherFrom {
+			data = append(data, " anew"...)
+		}
 		l.Append([][]byte{data}, []merkle.Hash{merkle.LeafHash(data)})
 	}
 	l.Commit(&entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}})
@@ -60,7 +60,15 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 	l, err = ledger.Open(fs, "ledger", ledger.Tiny())
 	must(t, err)
 	must(t, l.Inspect())
+	return l
+}
 
+func newRig(t *testing.T, condition badbucket.Condition) *rig {
+	for _, variable := range badbucket.Credentials {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+	l := fullLedger(t, math.MaxUint64)
 	r := &rig{t: t, bucket: badbucket.New(1)}
 	r.bucket.Impose(condition)
 	r.spareEnd.Store(math.MaxUint64)

@@ -53,8 +53,8 @@ func (k *Keeper) plan() *plan {
 				s = k.Ledger.Segment(number - 1)
 			}
 		}
-		size := s.DiskBytes
-		if p.diskBytes += s.DiskBytes; len(sound) > 0 {
+		size, maybeVoid := s.DiskBytes, k.mayAllBeVoid(s, sound)
+		if p.diskBytes += s.DiskBytes; len(sound) > 0 && !maybeVoid {
 			p.packs, p.bucketBytes, size = p.packs+1, p.bucketBytes+sound[0].Size, max(size, sound[0].Size)
 		} else if s.End <= full {
 			p.waiting++
@@ -70,6 +70,9 @@ func (k *Keeper) plan() *plan {
 		fillable := s.Holes && s.End <= full && len(sound)+len(damaged) > 0
 		canCheck := !fillable || k.Ledger.CanCheck(s.Span)
 		j, failed := choose(s, sound, damaged, due), k.failures[s.First]
+		if maybeVoid {
+			j.action, j.pack = compare, sound[0]
+		}
 		if failed.action != j.action && (failed.action != restore || j.action != rely) { // permit may turn the one into the other.
 			failed = failure{}
 		}
@@ -90,6 +93,11 @@ func (k *Keeper) plan() *plan {
 	maps.DeleteFunc(k.failures, func(first uint64, _ failure) bool { return !p.resting[first] })
 	p.stuck = uncheckable && !checkable
 	return p
+}
+
+// mayAllBeVoid tells whether the bucket's packs of a segment that the disk has are known only by their positions, after a recovery.
+func (k *Keeper) mayAllBeVoid(s ledger.Segment, sound []pack.Object) bool {
+	return k.Recovered && s.Full != pack.Object{} && len(sound) > 0 && !slices.Contains(sound, s.Full) && !slices.ContainsFunc(sound, k.inventory.passed)
 }
 
 // choose returns the next step for a segment, given the bucket's packs of it, and whether it is past KeepBytes.
