@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport/hedge"
@@ -48,6 +49,8 @@ type NodeStatus struct {
 	Mending bool   `json:"mending,omitempty"` // it runs, and is not up only because it is mending its stores
 	// Unheard is true of a node that is not up, but may well run: its time to answer ran out, or it turned the client away.
 	Unheard bool `json:"unheard,omitempty"`
+	// Ended is true of a node that runs though a recovery order has ended it. It does not count as up, since all that it says may be void.
+	Ended bool `json:"ended,omitempty"`
 	// Signs is true of a voter that could sign a write now. Only Client.Status sets it, and Obstacle.
 	Signs    bool   `json:"signs"`
 	Obstacle string `json:"obstacle,omitempty"` // what the leader has against a node that reports nothing wrong itself
@@ -197,6 +200,8 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus,
 		detail = closed.failure.Detail
 	}
 	switch node.Up = err == nil; {
+	case node.Up && peer.Role == governance.Retired && c.predatesOrder(peer.Name, account):
+		node.Up, node.Ended, node.Trouble, err = false, true, errEnded.Error(), errEnded
 	case node.Up:
 		account.Name, account.Role = node.Name, node.Role
 		node.Account = *account
@@ -212,6 +217,16 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus,
 		node.Unheard = spoke || ctx.Err() != nil || hedge.TimedOut(err)
 	}
 	return node, err
+}
+
+var errEnded = errors.New("it still runs, though a recovery order has ended it: its owner must stop it, and delete its signing.key")
+
+// predatesOrder tells whether a node is from before the client's recovery order. A node of release 0.4.0 names only the order's signers.
+func (c *Client) predatesOrder(name string, account *Account) bool {
+	trust := c.Order()
+	o := trust.Order()
+	return o != nil && (!slices.Equal(account.OrderSigners, o.Signers()) || account.Order != "" && account.Order != trust.Fingerprint() ||
+		slices.ContainsFunc(trust.Sets()[:o.Set.Number], func(set entry.NodeSet) bool { return set.Has(name) }))
 }
 
 // account asks over the standing link if there is one. If there is none, or it is silent, it dials, so that the answer

@@ -111,6 +111,8 @@ func writeCauses(w io.Writer, n client.NodeStatus) {
 func nodeState(n client.NodeStatus, leader string) string {
 	retired := n.Role == string(governance.Retired)
 	switch {
+	case n.Ended:
+		return n.Trouble
 	case n.Mending:
 		return "mending its stores from its peers; keep it running"
 	case n.Unheard && retired:

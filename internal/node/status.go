@@ -21,7 +21,7 @@ func (n *node) closedStatus() *protocol.Status {
 		status.Role = string(listed.Role)
 	}
 	if order := n.register.Installed().Order(); order != nil {
-		status.OrderSigners = order.Signers()
+		status.Order, status.OrderSigners = n.register.Installed().Fingerprint(), order.Signers()
 	}
 	status.Supports, status.Causes = governance.MaxApplyVersion, n.causes()
 	return status

@@ -111,7 +111,8 @@ type Status struct {
 	Checkable map[string]uint64 `json:"checkable,omitempty"`
 	// Sets has the voters of the old and of the new set, while a change of nodes needs a majority of each.
 	Sets [][]string `json:"sets,omitempty"`
-	// OrderSigners are the members that signed the recovery order which it has installed, if it has one.
+	// Order is the fingerprint of the recovery order which it has installed, if it has one. OrderSigners are the members that signed that.
+	Order        string   `json:"order,omitempty"`
 	OrderSigners []string `json:"order_signers,omitempty"`
 	// BearsDishonestMember says that, by its committed state, no one member can fork the ledger. Otherwise Weakness says why one can.
 	BearsDishonestMember bool   `json:"bears_dishonest_member,omitempty"`
