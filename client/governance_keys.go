@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,7 @@ type keyChanger struct {
 	genesis    *governance.Genesis
 	options    *Options
 	shareNodes func(with *Profile) error
+	recovered  bool // the ledger has a recovery order
 }
 
 // keyLedger is all that a keyChanger asks of the client.
@@ -80,7 +82,7 @@ type keyLedger interface {
 }
 
 func (c *Client) keys() keyChanger {
-	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes}
+	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil}
 }
 
 // shareNodes gives a new profile this one's recovery order and list of nodes.
@@ -169,18 +171,18 @@ func (p *Profile) KeyToRotate() (number uint32) {
 
 // RotateWriterKey is ReplaceWriterKey of the profile's KeyToRotate. Each call finishes a rotation, or makes a new one.
 func (c *Client) RotateWriterKey(ctx context.Context) (KeyChanged, error) {
-	return c.keys().rotate(ctx, (*Profile).KeyToRotate)
+	return c.keys().rotate(ctx, nil)
 }
 
 // ReplaceWriterKey gives the client's profile a new writer key in place of the one with that number, and revokes that. A repeat
 // gives the first receipt. The old key works until the new one is safely in the profile, unless the member has as many
 // as it may. Afterwards the profile must be opened again.
 func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (KeyChanged, error) {
-	return c.keys().rotate(ctx, func(*Profile) uint32 { return old })
+	return c.keys().rotate(ctx, &old)
 }
 
-// rotate locks the profile, and replaces the key that pick finds in it as it then is.
-func (k keyChanger) rotate(ctx context.Context, pick func(*Profile) uint32) (change KeyChanged, err error) {
+// rotate locks the profile, and replaces the named key or, if that is nil, the profile's KeyToRotate as it then is.
+func (k keyChanger) rotate(ctx context.Context, named *uint32) (change KeyChanged, err error) {
 	if options := *k.options; !options.Governing && k.profile.GovernanceKey != nil { // these connections end with the old key
 		options.Governing = true
 		governing, err := New(k.profile, k.genesis, options)
@@ -188,25 +190,38 @@ func (k keyChanger) rotate(ctx context.Context, pick func(*Profile) uint32) (cha
 			return change, err
 		}
 		defer governing.Close()
-		return governing.keys().rotate(ctx, pick)
+		return governing.keys().rotate(ctx, named)
 	}
-	if err := k.checkAdopted(ctx); err != nil {
-		return change, err
-	}
-	unlock, err := lockProfile(k.profile.Dir)
+	p, unlock, err := k.holdProfile(ctx)
 	if err != nil {
 		return change, err
 	}
 	defer unlock()
-	p, err := loadProfile(k.profile.Dir, Options{Governing: true, WithoutGovernanceKey: true}) // so that saving cannot bring back one that was moved away
-	if err != nil {
-		return change, errorf(WrongCall, ruleProfile, "%v", err)
-	}
-	if err := p.removeUnadopted(); err != nil {
+	if err := k.undoVoidRotations(ctx, p); err != nil && (named == nil || !errors.Is(err, errKeyUnknown)) {
 		return change, err
 	}
-	change, err = k.replaceKey(ctx, p, pick(p))
+	change, err = k.replaceKey(ctx, p, *cmp.Or(named, new(p.KeyToRotate())))
 	return change, checkReceipt(change.Saved, err)
+}
+
+// holdProfile locks the profile for a rotation, and loads it as it then is.
+func (k keyChanger) holdProfile(ctx context.Context) (p *Profile, unlock func(), err error) {
+	if err := k.checkAdopted(ctx); err != nil {
+		return nil, nil, err
+	}
+	if unlock, err = lockProfile(k.profile.Dir); err != nil {
+		return nil, nil, err
+	}
+	// Saving must not bring back a governance key that was moved away.
+	if p, err = loadProfile(k.profile.Dir, Options{Governing: true, WithoutGovernanceKey: true}); err != nil {
+		err = errorf(WrongCall, ruleProfile, "%v", err)
+	} else {
+		err = p.removeUnadopted()
+	}
+	if err != nil {
+		unlock()
+	}
+	return p, unlock, err
 }
 
 func (k keyChanger) replaceKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {

@@ -93,7 +93,10 @@ func (a *app) keyRotateCommand() *cobra.Command {
 	write.newKey = placeFlag(cmd, "hsm", "the new key", "where the old one is")
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, _ []string) error {
 		if !cmd.Flags().Changed("replace") {
-			*old = c.Profile().KeyToRotate()
+			var err error
+			if *old, err = c.KeyToRotate(ctx); err != nil {
+				return err
+			}
 		}
 		write.picked = []string{"replace", fmt.Sprint(*old)}
 		change, err := c.ReplaceWriterKey(ctx, *old)
