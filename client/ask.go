@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/receipt"
 )
 
 // Between rounds of attempts the client pauses, for twice as long each time.
@@ -27,7 +28,8 @@ type question struct {
 	avoid []string      // nodes to ask last
 	seat  *seat         // if it is one of two that a crossCheck asks
 
-	deadline time.Duration // by Client.elapsed; 0 if the context has one
+	order    *receipt.Trust // if set, the question ends when Client.Order is another; see inOneEra
+	deadline time.Duration  // by Client.elapsed; 0 if the context has one
 }
 
 // ask puts a question until accept takes an answer, or time runs out. It is for answers that prove themselves.
@@ -70,6 +72,9 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(from *li
 	)
 	for q.begin(ctx, c); ; {
 		changed := *c.network.changed.Load()
+		if q.order != nil && q.order != c.Order() {
+			return errorf(NotNow, RuleNoAnswer, "the client has taken up a recovery order")
+		}
 		if l := q.seat.choose(&c.network, &q, tried); l != nil {
 			l, body, err := c.attempt(ctx, &q, l, tried)
 			if err == nil {

@@ -49,7 +49,8 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 		return c.Pin(query), nil
 	} else if feed == own {
 		query.pin = newPin(era)
-		return query, c.checkEra(query)
+		_, err := c.judgePlace(query, c.Order())
+		return query, err
 	}
 	what := "ledger"
 	if ledger, _, _ := strings.Cut(own, "."); strings.HasPrefix(feed, ledger) {
@@ -59,9 +60,10 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 }
 
 // CheckStart refuses a query that begins past the ledger's end. No reader of this ledger can have got there.
+// It also refuses a pinned query whose place a recovery has not kept.
 func (c *Client) CheckStart(ctx context.Context, query Query) error {
 	err := c.checkEnd(ctx, query) // first, since a recovery may be taken up while it waits
-	return cmp.Or(c.checkEra(query), err)
+	return cmp.Or(c.movePin(ctx, query), err)
 }
 
 func (c *Client) checkEnd(ctx context.Context, query Query) error {

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 // cacheFile holds the newest directory, with its whole proof. It is verified again at each start.
@@ -22,10 +23,14 @@ const cacheFile = "network.json"
 // Directory returns the admitted nodes, verified from the genesis, after asking a node for its newest.
 // They are not behind the session.
 func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
+	return inOneEra(c, func(order *receipt.Trust) (*governance.Directory, error) { return c.directory(ctx, order) })
+}
+
+func (c *Client) directory(ctx context.Context, order *receipt.Trust) (*governance.Directory, error) {
 	seen := c.session.MinSize()
 	for more := true; more; {
 		call := c.network.directoryCall()
-		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true}, func(_ *link, body []byte) (err error) {
+		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true, order: order}, func(_ *link, body []byte) (err error) {
 			if more, err = c.network.learn(call, body); more || err != nil {
 				return err
 			}

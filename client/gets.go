@@ -129,8 +129,9 @@ func cloneAll(items [][]byte) [][]byte {
 
 // get makes a call of its own for some keys.
 func (c *Client) get(ctx context.Context, read Read, q question, keys [][]byte) (*Values, error) {
-	call := &protocol.Get{Freshness: c.freshness(read), Keys: keys}
-	reply, err := c.askForRows(ctx, read, q, &rowsMatter{kind: protocol.KindGet, call: call, minSize: call.MinSize, keys: len(keys)})
+	reply, err := c.readRows(ctx, read, q, func(fresh protocol.Freshness) *rowsMatter {
+		return &rowsMatter{kind: protocol.KindGet, call: &protocol.Get{Freshness: fresh, Keys: keys}, minSize: fresh.MinSize, keys: len(keys)}
+	})
 	if err != nil {
 		return nil, err
 	}

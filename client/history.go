@@ -24,13 +24,15 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 
 // receiptAt also returns the key that signed a write, if the call asks for it. Unless checkKey is set, that is one node's word.
 func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
-	call.MinSize = min(c.session.MinSize(), call.Position+1)
-	m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, c.options.Node)}
-	first, err := hear(ctx, c, q, m)
-	reply, err := first.answer, failureFor(ctx, err)
-	if err == nil && checkKey && holdsNoKey(reply.Entry) {
-		reply, err = agreed(ctx, c, q, m, first)
-	}
+	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
+		call.MinSize = min(c.minSize(), call.Position+1)
+		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, c.options.Node), order: order}
+		first, err := hear(ctx, c, q, m)
+		if err == nil && checkKey && holdsNoKey(first.answer.Entry) {
+			return agreed(ctx, c, q, m, first)
+		}
+		return first.answer, failureFor(ctx, err)
+	})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -55,24 +57,33 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 // certificate, verified. A newSize of 0 means that certificate's. The caller holds the roots, so it
 // checks the proof, with merkle.CheckConsistency.
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
-	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.MinSize()}
-	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true}
+	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.ConsistencyReply, error) {
+		return c.consistency(ctx, order, node, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.minSize()})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return reply.Proof, reply.Certificate, nil
+}
+
+func (c *Client) consistency(ctx context.Context, order *receipt.Trust, node string, call protocol.Consistency) (*protocol.ConsistencyReply, error) {
+	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true, order: order}
 	q.node = nodeFor(ctx, q.node)
 	m := proofMatter{c, call.MinSize}
 	first, err := hear(ctx, c, q, m)
 	if err != nil {
-		return nil, nil, failureFor(ctx, err)
+		return nil, failureFor(ctx, err)
 	}
 	reply := first.answer
 	// A false proof fools nobody, but a node that always gave one would keep its caller from ever getting a true one.
-	if q.node == "" && newSize != 0 && c.network.mayConfirm(first.from.node) {
+	if q.node == "" && call.NewSize != 0 && c.network.mayConfirm(first.from.node) {
 		ctx, cancel := context.WithTimeout(ctx, secondPatience)
 		defer cancel()
 		if both, err := agreed(ctx, c, q, m, first); err == nil {
 			reply = both
 		}
 	}
-	return reply.Proof, reply.Certificate, nil
+	return reply, nil
 }
 
 // proofMatter is a consistency proof. Between two given sizes there is only one.
@@ -161,17 +172,21 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
 	}
-	if err := c.checkEra(query); err != nil {
+	return inOneEra(c, func(order *receipt.Trust) (*Span, error) { return c.span(ctx, order, query, avoid) })
+}
+
+func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, avoid string) (*Span, error) {
+	if err := c.movePin(ctx, query); err != nil {
 		return nil, err
 	}
-	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.session.MinSize()}
+	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.minSize()}
 	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
 	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
 	if query.From < page.minSize {
 		page.call.Wait = max(query.Wait, time.Second)
 	}
 	q := page.question(nodeFor(ctx, cmp.Or(query.Node, c.options.Node)))
-	q.wait, q.avoid = page.call.Wait, []string{avoid}
+	q.wait, q.avoid, q.order = page.call.Wait, []string{avoid}, order
 	first, err := hear(ctx, c, q, &page)
 	span, err := first.answer, failureFor(ctx, err)
 	if err == nil && query.Member != "" && span.Next > query.From {
@@ -179,7 +194,7 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	} else if err == nil && !query.NoKeys && !first.from.node.trusted {
 		page.proveKeys(ctx, first)
 	}
-	if err := cmp.Or(c.checkEra(query), err); err != nil {
+	if err != nil || order != c.Order() { // A page from before an order must not enter the session.
 		return nil, err
 	}
 	span.Node = first.from.node.name

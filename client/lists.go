@@ -65,13 +65,15 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	if err != nil {
 		return nil, err
 	}
-	call := &protocol.List{
-		Freshness: c.freshness(read), List: query.List, Member: member, Kind: query.Kind, After: after, Limit: pageLimit(query.Limit, protocol.MaxRows),
-	}
+	call := &protocol.List{List: query.List, Member: member, Kind: query.Kind, After: after, Limit: pageLimit(query.Limit, protocol.MaxRows)}
 	if query.WithDrawings && query.Kind == trade.KindCredit { // those two are all that come after the bills
 		call.Kind, call.After = 0, []byte(max(string(after), string([]byte{byte(trade.KindCredit)})))
 	}
-	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindList, call: call, minSize: call.MinSize})
+	reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
+		call := *call
+		call.Freshness = fresh
+		return &rowsMatter{kind: protocol.KindList, call: &call, minSize: fresh.MinSize}
+	})
 	if err != nil {
 		return nil, err
 	}

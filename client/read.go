@@ -54,11 +54,13 @@ func (c *Client) Get(ctx context.Context, read Read, keys ...[]byte) (*Values, e
 // Scan reads the rows whose keys begin with prefix and come after the key after, which may be nil.
 // A page holds at most limit rows, and at most 1,000; a limit of 0 means that many.
 func (c *Client) Scan(ctx context.Context, read Read, prefix, after []byte, limit int) (*Page, error) {
-	call := &protocol.Scan{Freshness: c.freshness(read), Prefix: prefix, After: after, Limit: pageLimit(limit, protocol.MaxRows)}
 	if err := checkKeys(prefix, after); err != nil {
 		return nil, err
 	}
-	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindScan, call: call, minSize: call.MinSize})
+	reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
+		call := &protocol.Scan{Freshness: fresh, Prefix: prefix, After: after, Limit: pageLimit(limit, protocol.MaxRows)}
+		return &rowsMatter{kind: protocol.KindScan, call: call, minSize: fresh.MinSize}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,7 @@ func pageLimit(limit, most int) int {
 }
 
 func (c *Client) freshness(read Read) protocol.Freshness {
-	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.session.MinSize(), read.MinPosition+1, read.MinPosition)}
+	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.minSize(), read.MinPosition+1, read.MinPosition)}
 }
 
 // settled returns how to read rows that never change, and that the session covers, for an answer that was read as r says.

@@ -1,39 +1,79 @@
 package client
 
 import (
+	"context"
 	"os"
 	"time"
 
 	"tidewater.example/tidewater/client/internal/session"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
-// orderPoll is how often an open client looks whether a recovery order has been installed in its profile.
-const orderPoll = time.Second
+// orderPoll is how often an open client looks whether a recovery order has been installed in its profile, and stores the checkpoint that it has seen.
+const orderPoll = 250 * time.Millisecond
+
+// seenPatience is how long Close waits for that checkpoint to be stored.
+const seenPatience = time.Second
 
 // Recovery is what a client tells when it has taken up a recovery order.
 type Recovery struct {
 	// Position is that of the order. The entries before it stand, and all later positions are given out anew.
 	Position uint64
-	// PastBase says that the session had seen entries which are void now, so its last writes may have to be made again.
+	// PastBase says that the session had seen entries which are void now, or may be. So its last writes may have to be made again.
 	PastBase bool
+	// InDoubt says that they only may be: the base is long enough, but nothing shows that it ends with the same entries.
+	InDoubt bool
+}
+
+// note adds what has become of a part of the session.
+func (r *Recovery) note(s receipt.Standing) {
+	if s != receipt.Stands {
+		r.PastBase, r.InDoubt = true, s == receipt.CannotTell && (r.InDoubt || !r.PastBase)
+	}
+}
+
+// JudgeSession tells what becomes of a profile's stored session if its order, before, gives way to some recoveries. Those are
+// all since the genesis, the oldest first. It asks no node. If the session cannot be read, it is in doubt, and there is an error.
+func JudgeSession(p *Profile, before *receipt.Trust, recoveries []*entry.Order) (told Recovery, err error) {
+	var after installed.Era
+	for _, o := range recoveries {
+		after, told.Position = after.Then(o.Fingerprint(before.ID()), o.Base), o.Base.Size
+	}
+	// An order that replaces others may also lack what those had kept of the era before them.
+	old := installed.EraOf(before)
+	for steps := old.Shared(after); steps <= len(old); steps++ {
+		then := old[:steps]
+		size, unread := session.Stored(p.sessionPath(then.Name()))
+		standing, _ := after.Judge(installed.Place{Era: then, Size: size, Seen: p.storedSeen(then.Name())})
+		if unread != nil {
+			standing, err = receipt.CannotTell, unread
+		}
+		told.note(standing)
+	}
+	return told, err
 }
 
 // StoredSession returns the size of the ledger that a profile's session has seen under a trust. It asks no node.
 func StoredSession(p *Profile, trust *receipt.Trust) (uint64, error) {
-	return session.Stored(p.sessionPath(trust))
+	return session.Stored(p.sessionPath(era(trust)))
 }
 
 // Order returns what the client believes without a proof: the genesis, and the recovery order if one is installed.
 func (c *Client) Order() *receipt.Trust { return c.order.Load() }
 
-// followOrders takes up each recovery order that is installed in the profile while the client is open. It is no part
-// of the client's background, since a disk that hangs must not hold up Close.
+// followOrders takes up each recovery order that is installed in the profile while the client is open, and keeps the
+// profile's checkpoint up to date. It is no part of the client's background, since a disk that hangs must not hold up Close.
 func (c *Client) followOrders() {
 	var last os.FileInfo
+	var seen merkle.Prefix
+	defer c.holdUpClose(seenPatience)()
+	defer func() { c.storeSeen(seen) }()
 	for c.sleep(orderPoll, nil) {
+		seen = c.storeSeen(seen)
 		file, err := os.Stat(c.profile.path(installed.File))
 		if err != nil || last != nil && os.SameFile(last, file) {
 			continue
@@ -49,18 +89,56 @@ func (c *Client) followOrders() {
 	}
 }
 
-// takeUp leaves every node first, so that no answer of the old ones can enter the new session.
-func (c *Client) takeUp(trust *receipt.Trust) {
-	position := installed.Position(trust)
-	c.order.Store(trust)
-	c.verifier.Restart(trust)
-	c.network.relist(new(governance.Directory), position)
-	c.sleep(tick, nil)
-	seen := c.session.Restart(c.profile.sessionPath(trust), trust.Order().Base.Size)
-	c.network.relist(installed.Directory(trust, c.genesis), position)
-	if c.options.Recovered != nil {
-		c.options.Recovered(Recovery{Position: position, PastBase: seen > position})
+// holdUpClose makes Close wait until the result is called, but no longer than patience.
+func (c *Client) holdUpClose(patience time.Duration) (release func()) {
+	released := make(chan struct{})
+	if c.network.enter() {
+		context.AfterFunc(c.life, func() {
+			defer c.background.Done()
+			select {
+			case <-released:
+			case <-time.After(patience):
+			}
+		})
 	}
+	return func() { close(released) }
+}
+
+// takeUp leaves every node first, so that no answer of the old ones can enter the new session. Calls begin anew when Order changes,
+// so the session has gone back by then.
+func (c *Client) takeUp(trust *receipt.Trust) {
+	told, before := Recovery{Position: installed.Position(trust)}, installed.EraOf(c.Order())
+	c.verifier.Restart(trust)
+	c.network.relist(new(governance.Directory), told.Position)
+	c.sleep(tick, nil)
+	size := c.session.Restart(c.profile.sessionPath(era(trust)), told.Position)
+	c.order.Store(trust)
+	c.network.relist(installed.Directory(trust, c.genesis), told.Position)
+	if c.options.Recovered != nil {
+		standing, _ := installed.EraOf(trust).Judge(installed.Place{Era: before, Size: size, Seen: c.seen(before.Name())})
+		told.note(standing)
+		c.options.Recovered(told)
+	}
+}
+
+// inOneEra makes a call that rests on the session. If the client takes up an order meanwhile, the call begins again: the size
+// that it demands, and any answer that it has got, may be void.
+func inOneEra[T any](c *Client, call func(order *receipt.Trust) (T, error)) (T, error) {
+	for {
+		order := c.Order()
+		if answer, err := call(order); order == c.Order() {
+			return answer, err
+		}
+	}
+}
+
+// minSize returns the least size that may answer a call which begins now. A node that has not committed the newest order
+// may hold other entries than the base, so it must not answer even a new session.
+func (c *Client) minSize() uint64 {
+	if o := c.Order().Order(); o != nil && !c.options.NoSession {
+		return max(c.session.MinSize(), o.Base.Size+1)
+	}
+	return c.session.MinSize()
 }
 
 // relist is list for a directory that no root entry proves, and that may be of an earlier position than the last.
@@ -74,9 +152,4 @@ func (w *network) relist(directory *governance.Directory, position uint64) {
 }
 
 // era names the stretch of history since a trust's newest recovery order. It is empty before the first.
-func era(trust *receipt.Trust) string {
-	fingerprint := trust.Fingerprint()
-	return fingerprint[:min(len(fingerprint), eraDigits)]
-}
-
-const eraDigits = 16
+func era(trust *receipt.Trust) string { return installed.EraOf(trust).Name() }

@@ -18,16 +18,23 @@ import (
 )
 
 // recoverFrom makes all but the first entries void, and returns the trust that the order gives. The same nodes go on.
-func (f *fakes) recoverFrom(size uint64) *receipt.Trust {
+func (f *fakes) recoverFrom(size uint64) *receipt.Trust { return f.recoverBeside(size, size, size) }
+
+// recoverBeside is recoverFrom for a base that shares only some entries with the ledger, and may have a tail.
+func (f *fakes) recoverBeside(shared, certified, size uint64) *receipt.Trust {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	kept, id := f.entries[:size], f.Genesis.ID()
+	kept, id := f.entries[:shared], f.Genesis.ID()
 	f.entries, f.tree = nil, merkle.Tree{}
 	for _, e := range kept {
 		f.append(e)
 	}
+	for f.tree.Size() < size {
+		f.appendRoot()
+	}
 	f.set.Number++
-	base := entry.Base{Size: size, Edge: must(merkle.EdgeAt(&f.tree, size)).Hashes(), Checkpoints: []merkle.Prefix{{Size: size, Root: f.tree.Root()}}}
+	checkpoints := slices.Compact([]merkle.Prefix{{Size: certified, Root: must(merkle.Root(&f.tree, certified))}, {Size: size, Root: f.tree.Root()}})
+	base := entry.Base{Size: size, Edge: must(merkle.EdgeAt(&f.tree, size)).Hashes(), Checkpoints: checkpoints}
 	o := &entry.Order{Plan: entry.Plan{Base: base, Lineage: entry.HashLinks(nil), Time: f.now(), Set: f.set, Needs: len(f.Members)}}
 	for _, m := range f.Members {
 		o.Electors = append(o.Electors, entry.Elector{Name: m.Name, Key: m.GovernanceKey})

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/receipt"
 )
 
 // rowsReply is the reply to a Get, a Scan or a List.
@@ -27,9 +28,16 @@ type rowsMatter struct {
 	keys    int // of a Get
 }
 
-// readRows answers a call for rows, and moves the session to the answer.
-func (c *Client) readRows(ctx context.Context, read Read, m *rowsMatter) (rowsReply, error) {
-	return c.askForRows(ctx, read, c.rowsQuestion(ctx, read), m)
+// readRows answers the call for rows that matter makes, and moves the session to the answer.
+func (c *Client) readRows(ctx context.Context, read Read, q question, matter func(protocol.Freshness) *rowsMatter) (rowsReply, error) {
+	reply, err := inOneEra(c, func(order *receipt.Trust) (rowsReply, error) {
+		q.order = order
+		return c.askForRows(ctx, read, q, matter(c.freshness(read)))
+	})
+	if err == nil {
+		c.session.Observe(reply.Size)
+	}
+	return reply, err
 }
 
 // rowsQuestion returns whom to ask for rows, and until when.
@@ -56,9 +64,6 @@ func (c *Client) askForRows(ctx context.Context, read Read, q question, m *rowsM
 		}
 	default:
 		reply, err = agreed[rowsReply](ctx, c, q, m)
-	}
-	if err == nil {
-		c.session.Observe(reply.Size)
 	}
 	return reply, err
 }

@@ -16,12 +16,12 @@ func (c *Client) openSession(trust *receipt.Trust) error {
 	if c.options.NoSession {
 		c.session.TurnOff()
 	} else if !c.options.Ephemeral {
-		return c.session.KeepIn(c.profile.sessionPath(trust))
+		return c.session.KeepIn(c.profile.sessionPath(era(trust)))
 	}
 	return nil
 }
 
-// sessionPath names the folder of the session since a trust's recovery order, which gave out its sizes anew.
-func (p *Profile) sessionPath(trust *receipt.Trust) string {
-	return p.path(strings.TrimSuffix("session-"+era(trust), "-"))
+// sessionPath names the folder of the session in the era of a name. Each recovery gives sizes out anew.
+func (p *Profile) sessionPath(era string) string {
+	return p.path(strings.TrimSuffix("session-"+era, "-"))
 }

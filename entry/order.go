@@ -27,11 +27,6 @@ type Base struct {
 // Certified returns the size up to which the base is known to have been committed.
 func (b Base) Certified() uint64 { return b.Checkpoints[0].Size }
 
-// Holds tells whether a certified checkpoint is part of the base.
-func (b Base) Holds(size uint64, root merkle.Hash) bool {
-	return size < b.Certified() || slices.Contains(b.Checkpoints, merkle.Prefix{Size: size, Root: root})
-}
-
 // Elector is a member that has a vote at the base, with its governance key.
 type Elector struct {
 	Name string

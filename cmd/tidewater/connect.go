@@ -106,8 +106,12 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 }
 
 func describeRecovery(r client.Recovery) string {
+	seen := "later entries, which are void"
+	if r.InDoubt {
+		seen = "entries that the base is not shown to hold"
+	}
 	return fmt.Sprintf("the profile goes on from the recovery order at position %d.", r.Position) +
-		onlyIf(r.PastBase, " Its session had seen later entries, which are void: check your last receipts with 'tidewater verify', and make the void writes again.")
+		onlyIf(r.PastBase, " Its session had seen "+seen+": check your last receipts with 'tidewater verify', and make the void writes again.")
 }
 
 func (a *app) loadProfile() (*client.Profile, error) {

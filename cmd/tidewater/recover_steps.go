@@ -255,8 +255,7 @@ func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) er
 	if a.as != "" {
 		in.Profiles = []string{a.as}
 		if before, err := installed.Trust(a.as, in.Genesis); err == nil && before.Fingerprint() != in.Trust.Fingerprint() { // Run reports an error.
-			seen, _ := client.StoredSession(&client.Profile{Dir: a.as}, before)
-			told.PastBase = seen > told.Position
+			told, _ = client.JudgeSession(&client.Profile{Dir: a.as}, before, in.Trust.Orders()) // One that cannot be read is in doubt.
 		}
 	}
 	roles, err := in.Run(ctx)

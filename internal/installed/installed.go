@@ -3,6 +3,7 @@
 package installed
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,7 +29,10 @@ func Trust(dir string, g *governance.Genesis) (*receipt.Trust, error) {
 	if dir == "" {
 		return Founding(g)
 	}
-	path := filepath.Join(dir, File)
+	return read(filepath.Join(dir, File), g)
+}
+
+func read(path string, g *governance.Genesis) (*receipt.Trust, error) {
 	file, err := files.ReadAtMost(path, receipt.MaxAnchorSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Founding(g)
@@ -91,7 +95,41 @@ func Has(dir string, g *governance.Genesis, order *receipt.Trust) (bool, error) 
 		dir, ErrRival, present.Fingerprint(), strings.Join(both, ", "))
 }
 
-// Store durably puts an order into a folder. The caller has verified it, and has asked Has.
-func Store(dir string, order *receipt.Order) error {
-	return files.Replace(filepath.Join(dir, File), order.Marshal(), 0o644)
+// Store durably puts an order into a folder. The caller has verified it, and has asked Has. If it replaces orders in place of
+// following them, those stay in the folder, so that a place that was reached under them can still be judged.
+func Store(dir string, g *governance.Genesis, order *receipt.Order) error {
+	before, err := Trust(dir, g)
+	if err != nil {
+		return err
+	}
+	after, err := order.Installed(g.ID())
+	if err != nil {
+		return err
+	}
+	old, path := EraOf(before), filepath.Join(dir, File)
+	for _, step := range old[old.Shared(EraOf(after)):] {
+		file, err := files.ReadAtMost(path, receipt.MaxAnchorSize)
+		if err == nil {
+			err = files.Replace(replacedPath(dir, step.Name), file, 0o644)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return files.Replace(path, order.Marshal(), 0o644)
+}
+
+func replacedPath(dir, era string) string { return filepath.Join(dir, "replaced-order-"+era+".json") }
+
+// Replaced returns the era of a name, if the folder had its order until another replaced that. Anybody may have chosen the name.
+func Replaced(dir string, g *governance.Genesis, name string) (Era, error) {
+	if _, err := hex.DecodeString(name); err == nil && dir != "" {
+		trust, err := read(replacedPath(dir, name), g)
+		if err != nil {
+			return nil, err
+		} else if era, found := EraOf(trust).Back(name); found {
+			return era, nil
+		}
+	}
+	return nil, fmt.Errorf("its fingerprint begins with %.16q", name)
 }

@@ -62,6 +62,9 @@ func (s *session) run(stop context.Context) error {
 	if !s.data.Replayable() || s.seeksState() {
 		return s.mend(stop)
 	}
+	if err := s.checkOrders(); err != nil {
+		return err
+	}
 	if err := s.assemble(); err != nil {
 		return err
 	}

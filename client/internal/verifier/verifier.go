@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/client/internal/rising"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -24,6 +25,7 @@ type Verifier struct {
 	largest rising.Size
 
 	mu     sync.Mutex
+	byEra  map[string]merkle.Prefix              // the largest checkpoint that has passed Check in each
 	recent [251]*Certified                       // by size, modulo a prime so that batches of any regular length spread
 	parsed [251]atomic.Pointer[certificateFrame] // by hash
 }
@@ -44,7 +46,7 @@ type Certified struct {
 
 // New returns a verifier that begins with the lineage of a trust.
 func New(trust *receipt.Trust) *Verifier {
-	v := new(Verifier)
+	v := &Verifier{byEra: map[string]merkle.Prefix{}}
 	v.trust.Store(trust)
 	return v
 }
@@ -54,6 +56,22 @@ func (v *Verifier) Trust() *receipt.Trust { return v.trust.Load() }
 
 // Largest returns the size of the longest certificate that has passed Check.
 func (v *Verifier) Largest() uint64 { return v.largest.Load() }
+
+// LargestOf returns the largest checkpoint that has passed Check in the era of a name, or zero.
+func (v *Verifier) LargestOf(era string) merkle.Prefix {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.byEra[era]
+}
+
+func (v *Verifier) note(era string, c *entry.Certificate) {
+	v.largest.Raise(c.Size)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if c.Size > v.byEra[era].Size {
+		v.byEra[era] = merkle.Prefix{Size: c.Size, Root: c.Root}
+	}
+}
 
 // Restart goes on from a trust's recovery order, unless it has none or a client that shares the verifier has done so.
 func (v *Verifier) Restart(trust *receipt.Trust) {
@@ -97,7 +115,7 @@ func (v *Verifier) Parse(body []byte) (*Certified, error) {
 	return known.Certified, nil
 }
 
-// Check verifies the signatures of a certificate, unless it has done so under the present lineage.
+// Check verifies that a certificate is signed and is of the present history, unless it has done so under the present lineage.
 func (v *Verifier) Check(c *Certified) error {
 	trust := v.trust.Load()
 	if c.goodUnder.Load() == trust {
@@ -109,8 +127,11 @@ func (v *Verifier) Check(c *Certified) error {
 		return nil
 	}
 	err := trust.CheckCertificateWith(sig.VerifyAll, c.Certificate)
-	if err == nil {
-		v.largest.Raise(c.Size)
+	if err == nil && trust.Standing(c.Checkpoint, 0, nil) != receipt.Stands {
+		// It may be void, or the node may only be catching up. Any node that has caught up can show a newer one.
+		return protocol.Failf(protocol.CodeUnavailable, "its certificate is from before the recovery")
+	} else if err == nil {
+		v.note(installed.EraOf(trust).Name(), c.Certificate)
 		c.goodUnder.Store(trust)
 	}
 	return err

@@ -33,16 +33,47 @@ func store(path string, cursor client.Cursor) error {
 	return files.Replace(path, fmt.Appendln(nil, cursor), 0o644)
 }
 
+var errNotOurs = errors.New("'tidewater feed' did not write it")
+
+// place is a cursor in its two parts.
+type place struct {
+	last uint64
+	feed string // names the ledger, the member and the era
+}
+
+func parsePlace(cursor client.Cursor) (p place, ok bool) {
+	number, feed, named := strings.Cut(string(cursor), "@")
+	last, err := strconv.ParseUint(number, 10, 63)
+	return place{last, feed}, err == nil && named
+}
+
+func (p place) cursor() client.Cursor { return client.Cursor(fmt.Sprintf("%d@%s", p.last, p.feed)) }
+
+func (p place) followsRecovery() bool { return strings.Contains(p.feed, "~") }
+
 // Done moves the cursor in a file past a position that has been handled. It never moves it back.
+// After a recovery it refuses a position that the feed has not reached since, which may be that of a void event.
 func Done(path string, position uint64) error {
 	cursor, err := load(path)
 	if err != nil {
 		return cursorError(path, err)
 	}
-	number, feed, named := strings.Cut(string(cursor), "@")
-	last, err := strconv.ParseUint(number, 10, 63)
-	if err != nil || !named {
-		return cursorError(path, errors.New("'tidewater feed' did not write it"))
+	at, ok := parsePlace(cursor)
+	if !ok {
+		return cursorError(path, errNotOurs)
 	}
-	return store(path, client.Cursor(fmt.Sprintf("%d@%s", max(last, position), feed)))
+	handed, err := loadGiven(path, at)
+	if err != nil {
+		return cursorError(path, err)
+	}
+	if limit := at; position > at.last {
+		if handed != nil {
+			limit = handed.newest()
+		}
+		if limit.followsRecovery() && position > limit.last {
+			return cursorError(path, fmt.Errorf("the feed has not given position %d since the ledger was recovered; if you got it before, it is void", position))
+		}
+		at = place{position, limit.feed}
+	}
+	return store(path, at.cursor())
 }

@@ -23,6 +23,7 @@ type Reader struct {
 	client *client.Client
 	query  client.Query // From is the first position not yet handled
 	path   string
+	given  given
 }
 
 // Open returns a reader that starts at the cursor in a file, or at query.From if there is no such file
@@ -31,11 +32,7 @@ func Open(ctx context.Context, c *client.Client, query client.Query, path string
 	query.MarkLate = true
 	r := &Reader{client: c, query: c.Pin(query), path: path}
 	if path != "" {
-		cursor, err := load(path)
-		if err == nil {
-			r.query, err = c.Resume(query, cursor)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.resume(query); err != nil {
 			return nil, cursorError(path, err)
 		}
 	}
@@ -43,10 +40,50 @@ func Open(ctx context.Context, c *client.Client, query client.Query, path string
 	if err := c.CheckStart(ctx, r.query); client.ResultOf(err) == client.Refused {
 		return nil, err
 	}
-	if err := r.StoreCursor(); err != nil {
+	err := r.noteGiven(r.query.From)
+	if err == nil {
+		err = r.StoreCursor()
+	}
+	if err != nil {
 		return nil, cursorError(path, err)
 	}
 	return r, nil
+}
+
+func (r *Reader) resume(query client.Query) error {
+	cursor, err := load(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	at, _ := parsePlace(cursor)
+	if r.query, err = r.client.Resume(query, cursor); err == nil {
+		r.given, err = loadGiven(r.path, at)
+	}
+	return cmp.Or(err, r.checkGiven())
+}
+
+// checkGiven refuses to go on if events that have been handed out, by this run or an earlier one, may be void.
+func (r *Reader) checkGiven() (err error) {
+	if r.given != nil {
+		_, err = r.client.Resume(r.query, r.given.newest().cursor())
+	}
+	return err
+}
+
+// noteGiven records that the events before a position may have been handled from now on.
+func (r *Reader) noteGiven(next uint64) (err error) {
+	if r.path == "" {
+		return nil
+	}
+	query := r.query
+	query.From = next
+	reached, _ := parsePlace(r.client.CursorAt(query))
+	if err = r.checkGiven(); err == nil {
+		r.given, err = r.given.reach(r.path, reached)
+	}
+	return err
 }
 
 // Next returns the first position that has not been handled.
@@ -54,15 +91,16 @@ func (r *Reader) Next() uint64 { return r.query.From }
 
 // CatchUp handles at least all that was saved before the call.
 func (r *Reader) CatchUp(ctx context.Context) error {
-	now, err := r.client.Get(ctx, client.Read{})
-	if err != nil {
-		return err
-	}
-	if err := r.client.CheckStart(ctx, r.query); err != nil {
-		return err
-	}
 	return r.read(ctx, func(ctx context.Context, query client.Query) spans {
 		return func(yield func(*client.Span, error) bool) {
+			now, err := r.client.Get(ctx, client.Read{}) // anew after a recovery, which may have made the ledger shorter
+			if err == nil {
+				err = r.client.CheckStart(ctx, query)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
 			for query.From <= now.Position {
 				span, err := r.client.Entries(ctx, query)
 				if !yield(span, err) || err != nil {
@@ -134,6 +172,11 @@ func (r *Reader) era() client.Cursor { return r.client.CursorAt(client.Query{}) 
 func (r *Reader) take(ctx context.Context, p page) error {
 	if err := cmp.Or(p.err, ctx.Err()); err != nil {
 		return err
+	}
+	if len(p.events) > 0 || r.KeepCursor {
+		if err := r.noteGiven(p.span.Next); err != nil {
+			return err
+		}
 	}
 	if len(p.events) > 0 {
 		if err := r.Handle(ctx, p.events); err != nil {

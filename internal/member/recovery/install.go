@@ -73,7 +73,7 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 			return nil, err
 		}
 		defer lock.Close()
-		role, due, err := in.examine(n)
+		role, due, err := in.examine(ctx, n)
 		if roles[n.Settings.Name] = role; err != nil {
 			return nil, err
 		} else if due {
@@ -87,7 +87,7 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 		if err := founding.WriteGenesis(in.Genesis, filepath.Join(dir, nodedir.GenesisFile)); err != nil {
 			return nil, err
 		}
-		if err := installed.Store(dir, in.Order); err != nil {
+		if err := installed.Store(dir, in.Genesis, in.Order); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +103,7 @@ func (in *Installation) has(dir string) (bool, error) {
 }
 
 // examine tells what a node is to the order, and whether its disk is due to be founded.
-func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error) {
+func (in *Installation) examine(ctx context.Context, n *nodedir.Node) (role Role, due bool, err error) {
 	name := n.Settings.Name
 	has, err := in.has(n.Dir)
 	voter, named := in.Trust.Order().Set.Voter(name)
@@ -116,6 +116,8 @@ func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error
 		return in.examineVoter(n, has)
 	case n.Ended() || slices.ContainsFunc(in.Trust.Sets(), func(set entry.NodeSet) bool { return set.Has(name) }):
 		return "", false, fmt.Errorf("node %s is an old node, which must never run again: delete its signing.key if that is still there, and install the order in a new node", name)
+	case !has:
+		return RoleJoiner, false, in.checkUnused(ctx, n)
 	}
 	return RoleJoiner, false, nil
 }

@@ -56,7 +56,7 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 		return nil, err
 	}
 	defer own.Close()
-	seen, err := client.StoredSession(s.Profile, trust)
+	lacked, err := p.lacksOfSession(s.Profile, trust)
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkInstalled(p, trust), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
@@ -73,8 +73,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	object := func(risk Risk, format string, args ...any) {
 		objections = append(objections, Objection{Risk: risk, Reason: fmt.Sprintf(format, args...)})
 	}
-	if seen > p.Base.Size {
-		object(RiskLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)
+	if lacked != "" {
+		object(RiskLoss, "%s", lacked)
 	}
 	if p.Time > s.Now.Add(clockSlack) {
 		object(RiskTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"os"
+	"strings"
+
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+)
+
+// Sessions and cursors hold only sizes. After a recovery it takes a root to tell whether the base has the same entries up to
+// there, so a profile keeps the largest checkpoint that its clients have verified in each era. The file is not synced, and a failure
+// to write it is not reported: without it, a place near the end of the base is only in doubt.
+
+func (p *Profile) seenPath(era string) string {
+	return p.path(strings.TrimSuffix("checkpoint-"+era, "-"))
+}
+
+// storedSeen returns zero if the file is missing or torn.
+func (p *Profile) storedSeen(era string) (seen merkle.Prefix) {
+	if p.Dir == "" || files.ReadJSON(p.seenPath(era), &seen) != nil {
+		return merkle.Prefix{}
+	}
+	return seen
+}
+
+// seen returns the largest checkpoint of an era that the client or its profile has verified.
+func (c *Client) seen(era string) merkle.Prefix {
+	own, stored := c.verifier.LargestOf(era), c.profile.storedSeen(era)
+	if stored.Size > own.Size {
+		return stored
+	}
+	return own
+}
+
+// storeSeen brings the profile's file up to date. It takes and returns the checkpoint that it dealt with last.
+func (c *Client) storeSeen(last merkle.Prefix) merkle.Prefix {
+	present := era(c.Order())
+	seen, path := c.verifier.LargestOf(present), c.profile.seenPath(present)
+	if c.options.Ephemeral || seen == last || seen.Size <= c.profile.storedSeen(present).Size {
+		return seen
+	}
+	if os.WriteFile(path+".new", protocol.JSON(seen), 0o644) != nil || os.Rename(path+".new", path) != nil {
+		return last
+	}
+	return seen
+}
