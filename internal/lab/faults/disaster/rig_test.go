@@ -174,7 +174,7 @@ func (r *rig) judge(done *drill.Recovered, copies ...merkle.Nodes) (void int) {
 	_, export := r.export(asItIs)
 	report, err := export.Audit(r.ctx, r.Genesis, audit.Options{Scratch: r.t.TempDir(), Progress: func(uint64, uint64) {}})
 	r.must(err)
-	if len(report.Recoveries) != 1 || report.Recoveries[0].Fingerprint != done.Plan.Fingerprint() {
+	if count := len(done.Trust.Orders()); len(report.Recoveries) != count || report.Recoveries[count-1].Fingerprint != done.Plan.Fingerprint() {
 		r.t.Errorf("the audit shows the recoveries %+v", report.Recoveries)
 	}
 	receipts, at := r.saved(), 0
