@@ -134,7 +134,7 @@ func TestALogThatItsNodeHasCutBackIsInDoubt(t *testing.T) {
 	h.damage(disk, 30, flipBit)
 	l := must(ledger.Open(vfs.Default, filepath.Join(disk, "ledger"), ledger.Options{Inline: true}))
 	check(t, errors.Join(l.DropRift(), l.Close()), "")
-	if plan, _ := h.mustKeep(28, disk); !doubts(plan, disk) {
+	if plan, _ := h.mustKeep(29, disk); !doubts(plan, disk) {
 		t.Error(plan.Sources)
 	}
 }
@@ -236,5 +236,33 @@ func TestADiskThatAnEarlierRecoveryHasMadeVoidIsNoFork(t *testing.T) {
 	defer d.Pool.Close()
 	if second := must(d.Save(t.Context(), newPath(t))); second.Base.Size != first.Base.Size+1 || len(second.Objections()) > 0 {
 		t.Errorf("the second base has %d entries: %v", second.Base.Size, second.Objections())
+	}
+}
+
+func TestSoundFramesThatANodeHasDroppedServeARecovery(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	options, export := ledger.Options{Inline: true}, h.export(newPath(t), 31)
+	sound := must(ledger.Open(vfs.Default, filepath.Join(h.disk(newPath(t), 31, 31), "ledger"), options))
+	defer sound.Close()
+	for how, drop := range map[string]func(dir string) error{
+		"for a peer's entries": func(dir string) error {
+			l := must(ledger.Open(vfs.Default, dir, options))
+			return errors.Join(l.DropRift(), l.Close())
+		},
+		"for a snapshot": func(dir string) error { return ledger.Rebase(vfs.Default, dir, options, must(sound.Base(sound.Size()))) },
+	} {
+		disk := h.disk(newPath(t), 20, 39)
+		h.damage(disk, 30, flipBit)
+		h.damage(disk, 38, flipBit)
+		dir := filepath.Join(disk, "ledger")
+		check(t, drop(dir), "")
+		h.mustKeep(37, disk, export)
+
+		l := must(ledger.Open(vfs.Default, dir, options))
+		check(t, errors.Join(l.Write(l.Cut(platform.Stamp{Start: 2, Sync: 1})), l.Close()), "")
+		h.restart(disk)
+		if left := must(filepath.Glob(filepath.Join(dir, "*.dropped"))); len(left) > 0 {
+			t.Errorf("what was dropped %s is still kept once the node has caught up: %v", how, left)
+		}
 	}
 }

@@ -25,6 +25,9 @@ func (l *Ledger) passOverWreck(w *wreck) error {
 			return err
 		}
 	}
+	if err := l.log.keepDropped(w); err != nil {
+		return err
+	}
 	l.log.setChain(nil, w.left)
 	l.wreck.Store(nil)
 	return l.saveTip()

@@ -113,6 +113,9 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 			l.wreck.Store(&wreck{scan: found, left: left})
 			return nil
 		}
+		if l.Stamp() != (platform.Stamp{}) {
+			l.log.forgetDropped()
+		}
 		return l.log.resume(found)
 	}
 
@@ -226,6 +229,9 @@ func (l *Ledger) salvage() error {
 	w := l.wreck.Load()
 	if w == nil {
 		return nil
+	}
+	if err := l.log.keepDropped(w); err != nil {
+		return l.fail(err)
 	}
 	l.log.setChain(nil, w.left)
 	err := l.saveTip()

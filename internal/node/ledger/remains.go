@@ -25,7 +25,7 @@ type Run struct {
 	Certificates []*entry.Certificate
 }
 
-// ReadRemains reads the log in a ledger's folder, and writes nothing.
+// ReadRemains reads the log in a ledger's folder, and writes nothing. With an error comes what could be read.
 func ReadRemains(fs vfs.FS, dir string, options Options) (remains Remains, err error) {
 	b, err := peekBase(fs, dir)
 	if err != nil {
@@ -38,7 +38,8 @@ func ReadRemains(fs vfs.FS, dir string, options Options) (remains Remains, err e
 	if err = errors.Join(err, g.close()); err != nil {
 		return remains, err
 	}
-	for _, chain := range found.runsAfter(b.replayFrom - 1) {
+	dropped, err := g.readDropped()
+	for _, chain := range append(found.runsAfter(b.replayFrom-1), dropped...) {
 		run := Run{First: chain.frames[0].first}
 		for _, f := range chain.frames {
 			if run.Entries = append(run.Entries, f.entries...); f.certificate != nil {
@@ -48,7 +49,7 @@ func ReadRemains(fs vfs.FS, dir string, options Options) (remains Remains, err e
 		remains.Runs = append(remains.Runs, run)
 	}
 	remains.OpenEnd = g.openEnd(found, b)
-	return remains, nil
+	return remains, err
 }
 
 func (g *log) openEnd(s *scan, b *base) error {
