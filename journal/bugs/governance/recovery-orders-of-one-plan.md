@@ -1,4 +1,4 @@
-# A late signature made a second order, which halted the new nodes (still possible if two members each make an order)
+# A late signature made a second order, which halted the new nodes
 
 **Found by** an independent drill, by a model. No release had it.
 
@@ -12,7 +12,7 @@ With two nodes on each file no leader was elected, and `status` gave no cause.
 
 **Test.** `TestALateSignatureMakesNoSecondOrder`.
 
-**Left.** Two members can still each make an order from their own copy of the plan, against the runbook. If neither has a majority of the nodes, nothing commits, and it takes another recovery. `status` now says which node has which order.
+**Left,** until [plans named their signers](../recovery/two-orders-of-one-plan.md). Two members can still each make an order from their own copy of the plan, against the runbook. If neither has a majority of the nodes, nothing commits, and it takes another recovery. `status` now says which node has which order.
 
 Two ways to close it were weighed, and neither was built. If the plan named its signers, a member that declined would force a second plan, and could then complete the first: two orders again.
 If the signatures stood beside the entry, as a certificate does, all orders of a plan would be one entry, but an export alone could no longer be recounted.

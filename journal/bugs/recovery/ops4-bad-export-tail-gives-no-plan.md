@@ -1,0 +1,14 @@
+# One flipped bit at the end of the only export made any recovery impossible
+
+**Found by** an independent test of the operator's tools, by a model, in 0.4.0.
+
+**How it showed.** 150 of 151 writes were sound and certified, and no flag could end a base after them.
+
+**Cause.** The replay had to reach the largest size that any source claimed.
+
+**Fix.** The base ends at the last checkpoint before a hole that no source fills and no state passes. A damaged last write is a loss. Sound writes past the hole
+must be given up by name, since one more copy would save them. A pool that gives nothing but the genesis is still refused. See [the account of this kind](ops4-plan-drops-log-past-rift.md).
+
+**Tests.** `TestADamagedLastWriteOfAnExportIsAKnownLoss` and `TestWritesPastAHoleMustBeGivenUpByName` fail on the old code.
+
+**Cost.** `recover plan` now exits 0 for a pool with a hole, and the refusal comes from `recover sign`.
