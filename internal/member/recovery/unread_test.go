@@ -249,7 +249,9 @@ func TestSoundFramesThatANodeHasDroppedServeARecovery(t *testing.T) {
 			l := must(ledger.Open(vfs.Default, dir, options))
 			return errors.Join(l.DropRift(), l.Close())
 		},
-		"for a snapshot": func(dir string) error { return ledger.Rebase(vfs.Default, dir, options, must(sound.Base(sound.Size()))) },
+		"for a snapshot": func(dir string) error {
+			return ledger.Rebase(vfs.Default, dir, options, must(sound.Base(sound.Size())))
+		},
 	} {
 		disk := h.disk(newPath(t), 20, 39)
 		h.damage(disk, 30, flipBit)

@@ -16,7 +16,7 @@ each other is how such nodes often come back with no recovery at all.
 
 **Where else I looked.** At the other callers of `erase`. They remove a torn frame, a tail that a leader has replaced, or a log that a committed snapshot has passed.
 
-**Test.** `TestSoundFramesThatANodeHasDroppedServeARecovery` fails without the fix.
+**Test.** `TestSoundFramesThatANodeHasDroppedServeARecovery` fails without the fix. A real node made the file, caught up, and removed it at its next start.
 
 **Cost.** One more synced file, no larger than the log, when a node gives up a damaged log. Release 0.4.0 passes over that file.
 
