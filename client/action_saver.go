@@ -16,6 +16,8 @@ type actionSaver struct {
 	ledger   actionLedger
 	timeline timelineReader
 	profile  *Profile
+	// beforeFiling, if set, may keep an event from being filed as an instruction.
+	beforeFiling func(context.Context, trade.Event) error
 }
 
 // actionLedger is all that an actionSaver asks of the client.
@@ -30,7 +32,9 @@ type actionLedger interface {
 	savedUnder(ctx context.Context, ref string) (*Event, error)
 }
 
-func (c *Client) actions() actionSaver { return actionSaver{c, c.timeline(), c.profile} }
+func (c *Client) actions() actionSaver {
+	return actionSaver{ledger: c, timeline: c.timeline(), profile: c.profile}
+}
 
 func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {
 	id, err := s.normalize(a)
@@ -70,7 +74,7 @@ func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ 
 			err = s.findIfLate(ctx, done)
 		}
 	case trade.OpCertify:
-		done.Saved, err = s.certify(ctx, a, e)
+		done.Saved, err = s.certify(ctx, a, e, isNew)
 	case trade.OpApprove, trade.OpCancelInstruction, trade.OpFileInstruction:
 		err = s.actOnInstruction(ctx, a, done)
 	default:
@@ -98,25 +102,14 @@ func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Save
 	return s.writeEvent(ctx, e, write)
 }
 
-// onlyFile files an event, unless that is saved already. The rules take a filing without looking, so this looks: before,
-// to leave no needless instruction, and after, since "not now" says that the event was unsaved at that position.
+// onlyFile files an event, unless that is saved already. The rules would take the filing, and leave a needless instruction.
 func (s actionSaver) onlyFile(ctx context.Context, a *Action, e *trade.Event) (*Saved, error) {
-	found, err := s.ledger.isSaved(ctx, e)
-	if err == nil && !found {
-		saved, answer := s.followInstruction(ctx, e, true)
-		if !hasRule(answer, RuleAwaitingApproval) && !hasRule(answer, RuleInstructionCancelled) {
-			return saved, answer
-		}
-		if found, err = s.ledger.isSaved(ctx, e); err != nil {
-			return nil, errorf(Unknown, RuleNoAnswer, "the write is filed, but its document could not be read: %v", err)
-		} else if !found {
-			return nil, answer
-		}
-	}
-	if err != nil {
+	if found, err := s.ledger.isSaved(ctx, e); err != nil {
 		return nil, unread(a, err)
+	} else if !found {
+		return s.file(ctx, e)
 	}
-	return s.writeEvent(ctx, e, e.Write()) // which can only fetch the receipt
+	return s.fetchReceipt(ctx, e)
 }
 
 // fill completes an event from the state. One that is not new may have been saved already.

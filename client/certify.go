@@ -18,9 +18,12 @@ func (c *Client) Certify(ctx context.Context, id string, options ...Option) (*Do
 
 // certify saves the claim that an action gives, or else the one that is true now. The refusal of a claim
 // that the client had read says nothing of the next that it would read, so it is never passed on.
-func (s actionSaver) certify(ctx context.Context, a *Action, e *trade.Event) (saved *Saved, err error) {
+func (s actionSaver) certify(ctx context.Context, a *Action, e *trade.Event, isNew bool) (saved *Saved, err error) {
 	if a.Claim != (trade.Claim{}) {
 		return s.send(ctx, a, e)
+	}
+	if !isNew {
+		s.beforeFiling = s.checkEarlierClaims
 	}
 	for range certifyTries {
 		if e.Claim, err = s.claimToCertify(ctx, e); err != nil {

@@ -136,7 +136,7 @@ func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err e
 		w, _ := entry.ParseWrite(d.Writes[i].Body)                                                                   // Describe has parsed it
 		if saved, err = alone.await(ctx, w, d.Request(i)); d.IsApproval() && hasRule(err, trade.RuleOtherApproval) { // another key has been quicker
 			e, _ := trade.ParseEvent(w)
-			return c.actions().followInstruction(ctx, &e, false)
+			return c.actions().fetchApproved(ctx, &e)
 		} else if err != nil {
 			return nil, draftFailure(d, err)
 		}

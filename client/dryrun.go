@@ -25,7 +25,7 @@ type dryRun struct {
 
 // dryRunOf reads rows until the rules ask for no other. It reads them all again each time, so that they are of one state.
 func dryRunOf(ctx context.Context, c *Client, write entry.Write, forApproval bool) (*dryRun, error) {
-	keys := [][]byte{governance.RosterKey, rules.AppendReferenceKey(nil, c.profile.Name, write.Ref)}
+	keys := [][]byte{governance.RosterKey, rules.AppendReferenceKey(nil, c.profile.Name, write.Ref), trade.AppendFiledKey(nil, c.profile.Name, &write)}
 	trade.Keys(nil, write, func(key []byte) { keys = append(keys, slices.Clone(key)) })
 	for { // Each turn adds a key, and Get bounds their number.
 		state, err := c.Get(ctx, Read{}, keys...)
@@ -63,7 +63,7 @@ func (r *dryRun) judge(write entry.Write, forApproval bool, by rules.Context) (v
 	if roster.ApplyVersion > governance.MaxApplyVersion {
 		return rules.NotNow(trade.RuleApplyVersion, "version %d of apply is in force, and this program has the rules only up to version %d: upgrade it", roster.ApplyVersion, governance.MaxApplyVersion)
 	}
-	verdict = trade.Apply(r, by, roster, write)
+	verdict = trade.ApplyAsLeader(r, by, roster, write)
 	denial, denied := verdict.(*rules.Denial) //nolint:errorlint // Apply wraps nothing
 	r.needsApproval = denied && denial.Rule == trade.RuleNeedsApproval || forApproval && verdict == nil
 	if !r.needsApproval {

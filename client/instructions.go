@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/document"
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
@@ -171,45 +170,3 @@ func (d *Done) matchFile(secret []byte) error {
 	return errorf(Refused, RuleWrongDocument, "the write that was filed does not commit to this document, so it is not approved")
 }
 
-// writeEvent is Write under a member's controls. It files a write that needs approval, and finds the receipt of one that
-// has had it. It then notes the approval in e.
-func (s actionSaver) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (*Saved, error) {
-	saved, err := s.ledger.Write(ctx, write)
-	if err == nil || !hasRule(err, trade.RuleNeedsApproval) && !hasRule(err, trade.RuleOtherApproval) {
-		return saved, err
-	}
-	return s.followInstruction(ctx, e, hasRule(err, trade.RuleNeedsApproval))
-}
-
-// followInstruction files a write if that is needed, and otherwise takes it for saved. It answers by the write's instruction.
-func (s actionSaver) followInstruction(ctx context.Context, e *trade.Event, needed bool) (*Saved, error) {
-	e.Approval = nil
-	filing := trade.FileInstruction(s.profile.Name, 0, e.Write())
-	if needed {
-		if _, err := s.ledger.Write(ctx, filing); err != nil {
-			return nil, err
-		}
-	}
-	in, err := s.ledger.Instruction(ctx, Read{}, filing.Document)
-	switch {
-	case err != nil:
-		return nil, errorf(Unknown, RuleNoAnswer, "the write is that of instruction %s, which could not be read: %v", filing.Document, err)
-	case in.State == trade.InstructionApproved:
-		e.Approval = &trade.Approval{FiledBy: in.FiledBy, ApprovedBy: in.EndedBy, Version: in.Version - 1}
-	case needed:
-		return nil, in.notApproved()
-	}
-	return s.ledger.Write(ctx, e.Write())
-}
-
-// notApproved is the answer to a write whose instruction is waiting or cancelled.
-func (in *Instruction) notApproved() *Error {
-	e := errorf(NotNow, RuleAwaitingApproval, "the write is filed as instruction %s, and is saved once a second key approves that", in.ID)
-	if in.State == trade.InstructionCancelled {
-		e = errorf(NotNow, RuleInstructionCancelled, "the write was filed as instruction %s, which key %d has cancelled; it is saved only if that is renewed and approved", in.ID, in.EndedBy)
-	} else if in.FilerRevoked {
-		e = errorf(NotNow, RuleAwaitingApproval, "key %d has filed the write as instruction %s, but %s", in.FiledBy, in.ID, in.Warning())
-	}
-	e.Position, e.Instruction, e.FilerRevoked = in.Position, in.ID, in.FilerRevoked
-	return e
-}

@@ -55,7 +55,7 @@ func (s actionSaver) present(ctx context.Context, a *Action, e *trade.Event, isN
 	}
 	given := slices.Clone(a.Bills)
 	attempt := func() (saved *Saved, err error) {
-		if e.Bills, err = s.withVersions(ctx, e, given); err != nil {
+		if e.Bills, err = s.withVersions(ctx, e, given, isNew); err != nil {
 			return nil, err
 		}
 		a.Bills = slices.Clone(e.Bills)
@@ -95,7 +95,7 @@ func judgedNotNow(err error) bool {
 }
 
 // withVersions returns a presentation's bills, with the versions that were not given.
-func (s actionSaver) withVersions(ctx context.Context, e *trade.Event, given []trade.BillVersion) ([]trade.BillVersion, error) {
+func (s actionSaver) withVersions(ctx context.Context, e *trade.Event, given []trade.BillVersion, isNew bool) ([]trade.BillVersion, error) {
 	bills := slices.Clone(given)
 	if !slices.ContainsFunc(bills, lacksVersion) {
 		return bills, nil
@@ -115,6 +115,7 @@ func (s actionSaver) withVersions(ctx context.Context, e *trade.Event, given []t
 			return nil, badRow(err)
 		}
 	}
+	open := map[string]*trade.Bill{} // those whose present versions are taken
 	for i := range bills {
 		named, value := &bills[i], rows.Values[1+i]
 		locked := slices.IndexFunc(existing.Bills, func(b trade.BillVersion) bool { return b.ID == named.ID })
@@ -129,8 +130,13 @@ func (s actionSaver) withVersions(ctx context.Context, e *trade.Event, given []t
 			if err != nil {
 				return nil, badRow(err)
 			}
-			named.Version = bill.Version
+			named.Version, open[named.ID] = bill.Version, &bill
 		}
+	}
+	if !isNew && rows.Values[0] == nil {
+		now := *e
+		now.Bills = bills
+		return bills, s.checkEarlierPresentations(ctx, now, open)
 	}
 	return bills, nil
 }

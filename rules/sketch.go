@@ -14,6 +14,8 @@ type Sketch struct {
 	Err       error     // a *Denial or an Earlier, or nil if the rules allow the write
 	Changes   []Change  // each to another row
 	Concerned MemberSet // those in whose feeds the write belongs
+	// Objection is why a leader leaves out a write that the rules allow. An entry that holds the write is still valid.
+	Objection *Denial
 
 	first, last entry.Time
 }
@@ -87,6 +89,7 @@ type Sketcher struct {
 	start            int // in changes
 	now, first, last entry.Time
 	concerned        MemberSet
+	objection        *Denial
 }
 
 // Reset ends the use of all sketches so far.
@@ -97,16 +100,19 @@ func (s *Sketcher) Memory() (changes []Change, room []byte) { return s.changes, 
 
 // Begin starts a sketch. now need only be a guess at the write's ledger time.
 func (s *Sketcher) Begin(now entry.Time) {
-	s.start, s.now, s.first, s.last, s.concerned = len(s.changes), now, math.MinInt64, math.MaxInt64, 0
+	s.start, s.now, s.first, s.last, s.concerned, s.objection = len(s.changes), now, math.MinInt64, math.MaxInt64, 0, nil
 }
 
 // End finishes the sketch with the rules' answer.
 func (s *Sketcher) End(err error) Sketch {
 	if err != nil {
-		s.changes = s.changes[:s.start]
+		s.changes, s.objection = s.changes[:s.start], nil
 	}
-	return Sketch{Err: err, Changes: s.changes[s.start:], Concerned: s.concerned, first: s.first, last: s.last}
+	return Sketch{Err: err, Changes: s.changes[s.start:], Concerned: s.concerned, Objection: s.objection, first: s.first, last: s.last}
 }
+
+// Object notes that a write is unsafe, though a released version of the rules must go on allowing it.
+func (s *Sketcher) Object(why *Denial) { s.objection = why }
 
 // Concern adds to the members in whose feeds the write belongs.
 func (s *Sketcher) Concern(members MemberSet) { s.concerned |= members }

@@ -41,8 +41,8 @@ func (e *Event) acts() []string {
 	return names
 }
 
-// guardedAs returns the names under which an event may need approval. A demand for transfers covers every way in
-// which a holder can pass a bill to another, or one key could take the way that the member had forgotten.
+// guardedAs returns the names under which an event may need approval. Every way in which a holder can pass
+// a bill to another counts as a transfer, or one key could take the way that the member had forgotten.
 func (e *Event) guardedAs() []string {
 	switch {
 	case e.Op == OpOffer, e.Op == OpPaid, e.Op == OpPresent && len(e.Bills) > 0:
@@ -51,6 +51,13 @@ func (e *Event) guardedAs() []string {
 		return append(e.acts(), EventName(OpSurrender))
 	}
 	return e.acts()
+}
+
+// givesTitleOrGoods tells whether an event can part with what a bill is worth, and leave its holder as it is. A demand for
+// transfers covers such an event too. It is not in guardedAs, so that a member which demands
+// approval of the event under its own name can leave that to a key which approves no transfers.
+func (e *Event) givesTitleOrGoods() bool {
+	return e.Op == OpEndorse || e.Op == OpSurrender || e.Op == OpSurrenderForPaper
 }
 
 // demanded returns the names under which a member's controls demand approval of an event.
@@ -70,6 +77,13 @@ func (e *Event) CheckWriter(limits *governance.Limits) error {
 
 // CheckApprover says why limits do not let their holder approve the event, under its member's controls.
 func (e *Event) CheckApprover(limits *governance.Limits, controls *governance.Controls) error {
+	if e.givesTitleOrGoods() && len(e.demanded(controls)) == 0 && limits.MayApprove(EventName(OpTransfer)) {
+		return nil
+	}
+	return e.checkApproverByName(limits, controls)
+}
+
+func (e *Event) checkApproverByName(limits *governance.Limits, controls *governance.Controls) error {
 	needed := e.demanded(controls)
 	if len(needed) == 0 && !slices.ContainsFunc(e.guardedAs(), limits.MayApprove) {
 		needed = e.acts()
@@ -89,16 +103,33 @@ func (s *step) checkControls(others error) error {
 	switch {
 	case KindOf(e.Op) == KindInstruction:
 		return others
+	case e.Approval != nil && s.beforeVersion5() && e.Op == OpPresent && len(e.Bills) > 0:
+		return worse(s.useApprovalOfRaisedBills(), others)
 	case e.Approval != nil:
-		return worse(s.useApproval(), others)
+		return worse(s.useApproval(e.FiledBody()), others)
 	}
 	if err := e.CheckWriter(s.limitsOf(s.signingKey)); err != nil {
 		return worse(s.notPermitted(s.signingKey, err), others)
 	}
 	if demanded := e.demanded(s.controls); others == nil && len(demanded) > 0 {
-		return rules.NotNow(RuleNeedsApproval, "%s demands that a second key approves %s, so the write must be filed as an instruction; upgrade a command or gateway that does not do that", s.signer, strings.Join(demanded, " and "))
+		return s.needsApproval(strings.Join(demanded, " and "))
 	}
 	return others
+}
+
+// checkOneKey is the last word on a write that has no approval, and that all other rules allow.
+func (s *step) checkOneKey() error {
+	if s.controls != nil && s.event.givesTitleOrGoods() && s.controls.NeedsApproval.Has(EventName(OpTransfer)) {
+		return s.fromVersion5(s.needsApproval("bill.transfer, which covers " + EventName(s.event.Op)))
+	}
+	if filed := s.checkUnfiled(); filed != nil {
+		return s.fromVersion5(filed)
+	}
+	return nil
+}
+
+func (s *step) needsApproval(events string) *rules.Denial {
+	return rules.NotNow(RuleNeedsApproval, "%s demands that a second key approves %s, so the write must be filed as an instruction; upgrade a command or gateway that does not do that", s.signer, events)
 }
 
 func (s *step) limitsOf(number uint32) *governance.Limits {

@@ -38,6 +38,9 @@ const notLapsed = 100
 func (s *state) now() entry.Time { return entry.Time(10 + 10*s.ticks) }
 
 func (s *state) Get(key []byte) []byte {
+	if key[0] == rules.InstructionPrefix { // These worlds file nothing.
+		return nil
+	}
 	if row := s.rows[rowOf(key)]; row != "" {
 		return []byte(row)
 	}

@@ -39,8 +39,21 @@ type Instruction struct {
 
 // InstructionID returns the id under which a member files the write that has a body.
 func InstructionID(member string, body []byte) string {
+	return string(appendInstructionID(nil, member, body))
+}
+
+func appendInstructionID(b []byte, member string, body []byte) []byte {
 	hash := sha256.Sum256(body)
-	return member + "/" + base32.StdEncoding.EncodeToString(hash[:10])
+	return base32.StdEncoding.AppendEncode(append(append(b, member...), '/'), hash[:10])
+}
+
+// instructionKeyExtra is by how much the key of an instruction's row is longer than its member's name.
+const instructionKeyExtra = 18
+
+// AppendFiledKey appends the key of the row that holds a member's write, if that has been filed as an instruction.
+func AppendFiledKey(b []byte, member string, w *entry.Write) []byte {
+	var scratch [256]byte
+	return appendInstructionID(append(b, byte(KindInstruction)), member, w.Append(scratch[:0]))
 }
 
 // DecodeInstruction decodes an instruction's row. The result shares memory with value.

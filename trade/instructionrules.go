@@ -71,17 +71,17 @@ func (s *step) cancelInstruction(in *Instruction) error {
 	}
 	filed, _ := in.Event() // it was checked when it was filed
 	limits := s.limitsOf(s.signingKey)
-	if err := filed.CheckApprover(limits, s.controls); err != nil && s.signingKey != in.FiledBy && filed.CheckWriter(limits) != nil {
+	if err := s.checkApprover(&filed, limits); err != nil && s.signingKey != in.FiledBy && filed.CheckWriter(limits) != nil {
 		return s.notPermitted(s.signingKey, err)
 	}
 	in.State, in.EndedBy = InstructionCancelled, s.signingKey
 	return nil
 }
 
-// useApproval requires that all of a write's approval is true, and ends its instruction. Both keys must be fit at this
-// moment, so revoking or limiting a key also stops what it has filed.
-func (s *step) useApproval() error {
-	e, approval, body := &s.event, s.event.Approval, s.event.FiledBody()
+// useApproval requires that all of a write's approval is true, and ends the instruction that holds body. Both keys must be
+// fit at this moment, so revoking or limiting a key also stops what it has filed.
+func (s *step) useApproval(body []byte) error {
+	e, approval := &s.event, s.event.Approval
 	in, key := s.loadInstruction(InstructionID(s.signer, body))
 	filer, known := s.roster.Key(s.signer, approval.FiledBy)
 	switch {
@@ -103,12 +103,23 @@ func (s *step) useApproval() error {
 	if err := e.CheckWriter(filer.Limits); err != nil {
 		return s.notPermitted(filer.Number, err)
 	}
-	if err := e.CheckApprover(s.limitsOf(s.signingKey), s.controls); err != nil {
+	if err := s.checkApprover(e, s.limitsOf(s.signingKey)); err != nil {
 		return s.notPermitted(s.signingKey, err)
 	}
 	in.State, in.EndedBy = InstructionApproved, s.signingKey
 	s.saveInstruction(key, &in)
 	return nil
+}
+
+// checkUnfiled denies a write without an approval if it has been filed, whatever its member demands by now. Otherwise a
+// repeat or a stray copy would save it once the demand is lifted, though its instruction is cancelled, or about to be.
+func (s *step) checkUnfiled() *rules.Denial {
+	key := AppendFiledKey(s.sketcher.Room(len(s.signer)+instructionKeyExtra), s.signer, s.write)
+	if s.rows.Get(key) == nil {
+		return nil
+	}
+	in, _ := s.loadInstruction(string(key[1:]))
+	return rules.NotNow(RuleNeedsApproval, "a write that has been filed is saved only by an approval: %s", in.Summary())
 }
 
 func (in *Instruction) refuse(rule, reason string) *rules.Denial {

@@ -2,6 +2,7 @@ package trade
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/rules"
 )
@@ -12,20 +13,28 @@ func (s *step) present(c *Credit, d *Drawing) error {
 		return d.refuse(RuleExists, "a drawing's number is used only once in a credit")
 	}
 	var denial error
-	for i := range e.Bills {
-		if denial = worse(denial, s.lockBill(e.Bills[i], c, d)); isFinal(denial) {
+	for _, named := range e.Bills {
+		if denial = worse(denial, s.lockBill(named, c, d)); isFinal(denial) {
 			break
 		}
-		e.Bills[i].Version++
 	}
 	if denial != nil {
 		return denial
 	}
 	d.State, d.Presenter, d.Late = Presented, s.Member, s.sketcher.IsAfter(c.Expiry)
-	d.Share, d.Bills, d.Commitment = e.Share, e.Bills, e.Commitment
+	d.Share, d.Bills, d.Commitment = e.Share, raised(e.Bills), e.Commitment
 	d.nominated, d.confirmer = c.Nominated, c.Confirmer()
 	c.OpenDrawings++
 	return nil
+}
+
+// raised returns the bills at their next versions.
+func raised(bills []BillVersion) []BillVersion {
+	next := slices.Clone(bills)
+	for i := range next {
+		next[i].Version++
+	}
+	return next
 }
 
 func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {

@@ -68,13 +68,26 @@ const (
 // Apply runs one write against the state. It returns nil, a *rules.Denial or a rules.Earlier. The
 // caller has already looked up the write's reference, if it names one.
 func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
+	return sketchAndFill(tx, c, roster, w).Err
+}
+
+// ApplyAsLeader is Apply for a write that is no entry yet. It also denies what a leader would leave out: see rules.Sketch.
+func ApplyAsLeader(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
+	sketch := sketchAndFill(tx, c, roster, w)
+	if sketch.Objection != nil {
+		return sketch.Objection
+	}
+	return sketch.Err
+}
+
+func sketchAndFill(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) rules.Sketch {
 	var sketcher rules.Sketcher
 	sketcher.Begin(c.Time)
 	sketch := sketcher.End(Judge(&sketcher, tx, c.Member, c.Key, roster, &w))
 	for _, change := range sketch.Changes {
 		tx.Put(change.FillKey(nil, c.Position), change.FillValue(nil, c.Position))
 	}
-	return sketch.Err
+	return sketch
 }
 
 // Judge is Apply for a write that has no position yet. It adds the write's changes to the sketch under way.
@@ -84,6 +97,9 @@ func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32,
 	err := s.apply()
 	if s.controlled {
 		err = s.checkControls(err)
+	}
+	if err == nil && s.event.Approval == nil && KindOf(w.Op) != KindInstruction && roster.ApplyVersion >= governance.ControlsVersion {
+		err = s.checkOneKey()
 	}
 	if err == nil {
 		s.saveBystanders()

@@ -192,7 +192,7 @@ func TestUsedVersionIsFoundInLogarithmicTime(t *testing.T) {
 		}
 		positions = append(positions, w.position)
 		_ = w.expect(t, "saved", "shipper2", trade.Transfer(billID, version, party("shipper2")))
-		if len(w.reads) != 1 || len(w.changes) > 2 {
+		if len(w.reads) != 2 || len(w.changes) > 2 { // It reads its bill, and looks for an instruction.
 			t.Fatalf("a transfer read %q and wrote %d rows", w.reads, len(w.changes))
 		}
 	}

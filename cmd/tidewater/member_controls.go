@@ -72,10 +72,11 @@ func (a *app) keyLimitCommand() *cobra.Command {
 
 func (a *app) controlsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "controls",
-		Short:   "Show what each of your keys may do, or say which events need a second key's approval",
-		Long:    "Show what each of your keys may do. With --needs-approval, replace the list of events that need a second key.\n\n" + eventsHelp,
-		Example: "  tidewater member controls --needs-approval bill.transfer,bill.surrender,credit.honour",
+		Use:   "controls",
+		Short: "Show what each of your keys may do, or say which events need a second key's approval",
+		Long: "Show what each of your keys may do. With --needs-approval, replace the list of events that need a second key.\n" +
+			"bill.transfer covers every event by which a holder gives away a bill, its title or its goods.\n\n" + eventsHelp,
+		Example: "  tidewater member controls --needs-approval bill.transfer,credit.honour",
 		Args:    cobra.NoArgs,
 	}
 	demanded := eventsFlag(cmd, "needs-approval", "the `events` that one key may only file, for another to approve")

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/lab/localnet"
@@ -34,10 +35,14 @@ type desk struct {
 	*localnet.Network
 	folder string
 	env    []string // more for its commands
+	// profiles, if set, is a folder with the members' profiles, in place of the network's own.
+	profiles string
 }
 
-func newDesk(t *testing.T) *desk {
-	d := &desk{T: t, Network: localnettest.Start(t, localnet.Options{Nodes: 3}), folder: t.TempDir()}
+func newDesk(t *testing.T) *desk { return newDeskOn(t, localnet.Options{Nodes: 3}) }
+
+func newDeskOn(t *testing.T, options localnet.Options) *desk {
+	d := &desk{T: t, Network: localnettest.Start(t, options), folder: t.TempDir()}
 	if err := os.Symlink(ownSamples, d.path("samples")); err != nil {
 		t.Fatal(err)
 	}
@@ -57,8 +62,20 @@ func (d *desk) write(name, content string) {
 
 func (d *desk) read(name string) string { return string(must(os.ReadFile(d.path(name)))) }
 
+func (d *desk) Profile(member string) string {
+	if d.profiles != "" {
+		return filepath.Join(d.profiles, member)
+	}
+	return d.Network.Profile(member)
+}
+
 func (d *desk) client(member string) *client.Client {
-	return localnettest.Client(d.T, d.Network, member)
+	if d.profiles == "" || member == "auditor1" {
+		return localnettest.Client(d.T, d.Network, member)
+	}
+	c := must(client.Open(d.Profile(member), client.Options{Timeout: time.Minute}))
+	d.Cleanup(func() { _ = c.Close() })
+	return c
 }
 
 func (d *desk) leader() string { return must(d.client("auditor1").AwaitLeader(d.Context())) }

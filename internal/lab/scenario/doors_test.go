@@ -26,6 +26,8 @@ type wish struct {
 	op                    entry.Op
 	id, to, file, drawing string
 	bill, expiry          string
+	bank                  string // that advises and confirms a credit
+	againstPayment        bool
 	percent               int
 	version               *uint64
 	ref                   string
@@ -35,12 +37,19 @@ func (w wish) pinned() bool { return w.version != nil || w.ref != "" }
 
 func (w wish) number() string { return w.id[strings.Index(w.id, "/")+1:] }
 
+func (w wish) verb() string {
+	if w.op == trade.OpFileInstruction {
+		return "renew"
+	}
+	return trade.OpName(w.op)
+}
+
 func (w wish) isIssue() bool { return w.op == trade.OpIssueBill || w.op == trade.OpIssueCredit }
 
 // fields returns the wish's arguments, under the names that commands and the gateway have in common.
 func (w wish) fields() map[string]string {
 	party := cmp.Or(map[entry.Op]string{trade.OpIssueBill: "holder", trade.OpIssueCredit: "beneficiary"}[w.op], "to")
-	all := map[string]string{party: w.to, "drawing": w.drawing, "expiry": w.expiry}
+	all := map[string]string{party: w.to, "drawing": w.drawing, "expiry": w.expiry, "advising": w.bank, "confirming": w.bank}
 	if w.percent > 0 {
 		all["percent"] = fmt.Sprint(w.percent)
 	}
@@ -97,10 +106,17 @@ func (w wish) action() client.Action {
 	switch w.op {
 	case trade.OpIssueCredit:
 		a.Document, a.Beneficiary, a.Cap = w.number(), party(w.to), trade.Whole
+		a.Advising, a.Confirming = w.bank, w.bank
 	case trade.OpIssueBill:
 		a.Document, a.Holder, a.Blank = w.number(), party(w.to), true
 	case trade.OpTransfer:
 		a.Holder = party(w.to)
+	case trade.OpEndorse:
+		a.Endorsee = party(w.to)
+	case trade.OpOffer:
+		a.Offer = trade.OfferTerms{To: party(w.to), AgainstPayment: w.againstPayment}
+	case trade.OpPutRecord:
+		a.Value = []byte("value")
 	case trade.OpAmend:
 		a.Cap = share
 	case trade.OpPresent:
@@ -134,15 +150,20 @@ func (d *desk) commandDoor() door {
 			d.write(name, fmt.Sprintf("file,checksum,number,holder,blank\n%s,%v,%s,%s,yes\n", w.file, must(document.Parse([]byte(w.file))).Checksum, w.number(), w.to))
 			return d.runLine(w.member, "tidewater --json bill issue --from "+name, true)
 		}
-		line := fmt.Sprint("tidewater --json ", trade.KindOf(w.op), " ", trade.OpName(w.op))
+		line := fmt.Sprint("tidewater --json ", trade.KindOf(w.op), " ", strings.Replace(w.verb(), "-for-paper", " --for paper", 1))
 		if !w.isIssue() {
 			line += " " + w.id
+		}
+		if w.op == trade.OpPutRecord {
+			line += " value"
+		} else if w.againstPayment {
+			line += " --against-payment"
 		}
 		if w.op == trade.OpIssueBill {
 			line += " --blank"
 		}
 		flags := w.fields()
-		if flags["file"], flags["bill"], flags["ref"] = w.file, w.bill, w.ref; w.version != nil {
+		if flags["file"], flags["bill"], flags["ref"] = w.file, w.bill, w.ref; w.version != nil && w.op != trade.OpIssueCredit {
 			flags["version"] = fmt.Sprint(*w.version)
 		}
 		if w.op == trade.OpSurrender {
@@ -252,8 +273,13 @@ func (d *desk) gatewayDoor() door {
 		if w.op == trade.OpIssueBill {
 			body["blank"] = true
 		}
+		if w.op == trade.OpPutRecord {
+			body["value"] = []byte("value")
+		} else if w.againstPayment {
+			body["against_payment"] = true
+		}
 		keys++
-		return posts[w.member](fmt.Sprint("/v1/", trade.KindOf(w.op), "s/", trade.OpName(w.op)), cmp.Or(w.ref, fmt.Sprint("key-", keys)), body)
+		return posts[w.member](fmt.Sprint("/v1/", trade.KindOf(w.op), "s/", w.verb()), cmp.Or(w.ref, fmt.Sprint("key-", keys)), body)
 	}
 }
 

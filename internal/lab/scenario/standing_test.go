@@ -149,7 +149,7 @@ func TestSavedAndRefusedStandAtEveryRepeat(t *testing.T) {
 		for seed := range cmp.Or(way.seeds, 8) {
 			name := fmt.Sprint(way.name, seed)
 			t.Run(name, func(t *testing.T) {
-				(&repeater{desk: &desk{t, d.Network, d.folder, nil}}).play(way.door, reader, name, seed)
+				(&repeater{desk: &desk{T: t, Network: d.Network, folder: d.folder, env: nil}}).play(way.door, reader, name, seed)
 			})
 		}
 	}

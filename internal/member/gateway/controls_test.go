@@ -68,19 +68,19 @@ func (w *world) dualControl(t *testing.T) {
 	expect(t, g.ok(t, "/v1/instructions/history?id="+instruction, nil), object{"total": 4})
 	expect(t, g.ok(t, "/v1/instructions/list", nil), object{"items": []any{}})
 
-	// No approval is demanded of a surrender, so only its sender's wish has it filed.
+	// No approval is demanded of a pledge, so only its sender's wish has it filed.
 	id = w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("undemanded"), "number": "UNDEMANDED", "holder": "bank5", "blank": true})["id"].(string)
-	surrender := at(id, 1, object{"for_approval": true})
-	filed = g.send(t, "/v1/bills/surrender", surrender)
+	pledge := at(id, 1, object{"for_approval": true})
+	filed = g.send(t, "/v1/bills/pledge", pledge)
 	filed.is(t, 424, "not now", "awaiting-approval", "second key")
 	dave := token("dave", filepath.Join(dir, "checker"), governance.Limits{Approves: governance.Events{"bill"}})
 	saved = g.ok(t, "/v1/instructions/approve", at(filed.body["instruction"].(string), 1), dave...)
-	expect(t, g.ok(t, "/v1/bills/surrender", surrender), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
+	expect(t, g.ok(t, "/v1/bills/pledge", pledge), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
 
 	// A write that one key has saved already does not await approval.
 	id = w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("plain"), "number": "PLAIN", "holder": "bank5", "blank": true})["id"].(string)
-	saved = g.ok(t, "/v1/bills/surrender", at(id, 1))
-	expect(t, g.ok(t, "/v1/bills/surrender", at(id, 1, object{"for_approval": true})), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
+	saved = g.ok(t, "/v1/bills/pledge", at(id, 1))
+	expect(t, g.ok(t, "/v1/bills/pledge", at(id, 1, object{"for_approval": true})), object{"position": w.verify(t, saved["receipt"]).Position, "duplicate": true})
 	expect(t, g.ok(t, "/v1/instructions/list", nil), object{"items": []any{}})
 
 	lines := loggedLines(t, logPath)

@@ -53,6 +53,7 @@ type Machine struct {
 	digest        digester
 	gatherFrom    int64           // gatherBytes, but for tests
 	concerned     rules.MemberSet // by the last write that was judged in order
+	objection     *rules.Denial   // to that write
 	concerns      concerns
 
 	// As leader.

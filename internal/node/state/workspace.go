@@ -175,6 +175,7 @@ func (w *workspace) wantRows(s *signed, limit int) {
 		}
 		if write.Op < entry.FirstGovernanceOp {
 			trade.Keys(w.scratch[:], write.Write, w.want)
+			w.want(trade.AppendFiledKey(w.scratch[:0], s.member, &write.Write))
 		}
 		if write.Ref != "" {
 			w.want(rules.AppendReferenceKey(w.scratch[:0], s.member, write.Ref))

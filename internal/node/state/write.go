@@ -67,7 +67,7 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 // applyWrite applies one authenticated write at the tip, or returns why not and changes nothing.
 // It keeps key up to date, since a request may revoke the key that signed it.
 // decline is the leader's last word on a write that the rules allow. It is nil if the write is an entry already.
-func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry.Time, decline func(after *governance.Roster) error) error {
+func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry.Time, decline func(after *governance.Roster, ofRules *rules.Denial) error) error {
 	// A duplicate is recognised for ever, whatever has happened to its key. Only the rules can tell
 	// that a version has been used, but a reference needs none of them.
 	denial := m.authorize(s, *key, w, now)
@@ -77,7 +77,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 	if denial == nil && m.sketchHolds(s, w, now) {
 		err := w.sketch.Err
 		if err == nil && decline != nil {
-			err = decline(m.tip.roster)
+			err = decline(m.tip.roster, w.sketch.Objection)
 		}
 		if err == nil {
 			m.advance(now, m.placeSketch(s, w), w.sketch.Concerned)
@@ -89,7 +89,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		err = denial
 	}
 	if err == nil && decline != nil {
-		err = decline(roster)
+		err = decline(roster, m.objection)
 	}
 	if err != nil {
 		m.txn.discard()
@@ -143,7 +143,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 	m.judgedInOrder++
 	m.sketcher.Reset()
 	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Key, c.Time, m.tip.roster, &w.Write)
-	m.concerned = sketch.Concerned
+	m.concerned, m.objection = sketch.Concerned, sketch.Objection
 	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, sketch.Err
 	}
@@ -173,8 +173,10 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if authorized && trade.Version1CouldHarm(m.tip.roster, w.Write) && m.beganUnderVersion1() && leader.Entries() != nil {
 		objection = m.checkVersion1Faults(leader.Entries(), turn, r, w)
 	}
-	err := m.applyWrite(s, key, w, now, func(after *governance.Roster) error {
+	err := m.applyWrite(s, key, w, now, func(after *governance.Roster, ofRules *rules.Denial) error {
 		switch {
+		case ofRules != nil && objection == nil:
+			objection = ofRules
 		case w.Op == governance.OpVote && after != m.tip.roster:
 			objection = cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
 		case w.Op == governance.OpPropose:

@@ -372,6 +372,47 @@ test("a clerk who agreed only to file a write never saves it, though it needs no
   assert.equal(show("bill", late).holder, "shipper4");
 });
 
+/** underDualControl has a member demand two keys for every event. Its result takes a step: the clerk files it, and the checker approves it. */
+async function underDualControl(member: string) {
+  const profile = join(network.dir, `${member}-checker`);
+  network.as(member, "member", "key", "add", profile);
+  network.as(member, "member", "controls", "--needs-approval", "all");
+  const { token } = network.as<{ token: string }>(member, "gateway", "token", "add", "checker", "--approves", "all", "--profile", profile);
+  const gateway = await network.gateway(member);
+  const [files, checks] = await Promise.all([clerk(gateway, "#work"), clerk(gateway, "#approvals", token)]);
+  for (const page of [files, checks]) await sees(page, "Our documents");
+  return async (hash: string, ...step: [string, Record<string, string>?, string?]) => {
+    await files.goto(`${gateway.url}/${hash}`);
+    await next(files, ...step);
+    const { items } = network.as<{ items: { id: string; instruction: { details: object } }[] }>(member, "instruction", "list");
+    assert.equal(items.length, 1, `${step[0]} is not the one write that waits`);
+    await checks.goto(`${gateway.url}/#approval?${new URLSearchParams({ id: items[0]!.id })}`);
+    await act(checks, "Approve", "commitment" in items[0]!.instruction.details ? {} : undefined);
+  };
+}
+
+test("a whole credit, in which each step of each party takes two keys", async () => {
+  const [id, bill, terms] = ["bank3/TWO", issue("TWO", "bank5"), sample("credit.txt")];
+  const [opens, confirms, draws] = [await underDualControl("bank3"), await underDualControl("bank4"), await underDualControl("bank5")];
+  const [credit, goods] = [at("credit", id), at("bill", bill)];
+  await opens("#work", "Issue a credit", { "The credit's terms": terms, Number: "TWO", Beneficiary: "bank5", Nominated: "bank4", "Bank that": "bank4", "Last day": "2099-04-30" });
+  await confirms(credit, "Advise");
+  await confirms(credit, "Confirm");
+  await opens(credit, "Amend", { "The new terms": terms, "New last day": "2099-05-31" });
+  for (const party of [draws, confirms]) await party(credit, "Accept the change");
+  await draws(credit, "Present a drawing", { "Or a percentage": "100", Bills: bill, "The drawing's number": "D-1" });
+  await confirms(credit, "Refuse", { "Your notice": terms });
+  await draws(credit, "Withdraw");
+  await draws(credit, "Present a drawing", { "Or a percentage": "100", Bills: bill, "The drawing's number": "D-2" });
+  await confirms(credit, "Honour", { "Or a percentage": "100" });
+  await confirms(credit, "Settle");
+  await opens(credit, "Reimburse");
+  await confirms(goods, "Transfer", { "New holder": "bank3" });
+  await opens(goods, "Surrender", { Purpose: "For delivery" });
+  const { holder, state } = show("bill", bill);
+  assert.deepEqual([show("credit", id).drawn, holder, state], [1e9, "bank3", "surrendered-for-delivery"]);
+});
+
 test("the console has a form for each of the gateway's events, and each has been used", async () => {
   const { paths } = (await (await fetch(`${issuer.url}/openapi.json`)).json()) as { paths: object };
   const events = Object.keys(paths).flatMap((path) => /^\/v1\/preview\/((?!records).*)/.exec(path)?.slice(1) ?? []);
