@@ -32,9 +32,9 @@ type Proposal struct {
 	Voters   []string `json:"voters,omitempty"`
 	Survives int      `json:"survives,omitempty"`
 
-	// BearsDishonestMember says that no one member could fork the ledger under the voters that all votes so far lead to, and
-	// this proposal too if it is open. Otherwise Weakness says why one could. Status tells whether that is in force yet.
-	BearsDishonestMember bool   `json:"bears_dishonest_member"`
+	// BearsDishonestMember says whether no one member could fork the ledger once the proposal has been carried out. If one
+	// could, Weakness says why. It is nil unless the proposal may yet take effect. Only Status tells what is in force.
+	BearsDishonestMember *bool  `json:"bears_dishonest_member,omitempty"`
 	Weakness             string `json:"weakness,omitempty"`
 
 	roster   *governance.Roster
@@ -52,7 +52,6 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 		}
 	}
 	set := roster.Intended()
-	p.judgeProtection(roster)
 	switch p.State {
 	case governance.Open:
 		var yes []governance.Member
@@ -70,11 +69,12 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 			return p
 		}
 		p.after, p.Consequences, set = after, roster.Consequences(after), after.Intended()
-		p.judgeProtection(after)
+		p.foretellProtection(roster.WeaknessAfter(after))
 	case governance.Passed:
 		if slices.Contains(roster.NextProposals, p.ID) {
 			set = *roster.Next
 		}
+		p.foretellProtection(roster.Weakness(set))
 	default:
 		return p
 	}

@@ -54,7 +54,6 @@ func (s *Status) earlierWeakness(lineage receipt.Lineage) string {
 	return ""
 }
 
-func (p *Proposal) judgeProtection(roster *governance.Roster) {
-	p.Weakness = roster.Weakness(roster.Intended())
-	p.BearsDishonestMember = p.Weakness == ""
+func (p *Proposal) foretellProtection(weakness string) {
+	p.Weakness, p.BearsDishonestMember = weakness, new(weakness == "")
 }

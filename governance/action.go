@@ -74,6 +74,9 @@ func (a Action) Kinds() (kinds []Kind) {
 // says why it cannot.
 func (r *Roster) Preview(a Action) (*Roster, error) {
 	d, err := r.amend(a, r.decidingVersion(a))
+	if err == nil { // Under an earlier version the leader holds a vote to this.
+		err = r.checkKeepsProtection(a.Nodes, d)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func (r *Roster) amend(a Action, version int) (*Roster, error) {
 	if err := cmp.Or(r.checkVersion(a), d.change(a)); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.checkConsent(a), d.checkContinuity(r), d.check(), r.checkProtection(a.Nodes, d)); err != nil {
+	if err := cmp.Or(r.checkConsent(a), d.checkContinuity(r), d.check(), r.checkProtection(a.Nodes, d, version)); err != nil {
 		return nil, err
 	}
 	// A drop lapses open proposals too, since their voters counted on the nodes that it shuts out.

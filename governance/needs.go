@@ -36,16 +36,17 @@ func (a Action) kindsAtStake() []Kind {
 	})
 }
 
-// CheckDecided returns "not now" if a proposal has just passed with fewer votes than version 3 of apply asks for. The
-// roster is the one before the deciding vote, and tx holds that vote. Earlier versions must go on allowing it, so that
-// old entries replay, but a leader need not append it. It is no refusal, since a leader of an earlier release would.
+// CheckDecided returns "not now" if a proposal has just passed with fewer votes than version 3 of apply asks for, or
+// has given up the protection without saying so. The roster is the one before the deciding vote, and tx holds that vote.
+// Earlier versions must go on allowing it, so that old entries replay, but a leader need not append it.
+// It is no refusal, since a leader of an earlier release would.
 func (r *Roster) CheckDecided(tx rules.Txn, id string) error {
 	p := loadProposal(tx, id)
 	yes, _ := p.tally(r)
 	if needs := r.needs(p.Action, p.Action.kindsAtStake()); !needs.MetBy(yes) {
 		return r.weakerRule(needs, fmt.Sprintf("these %d", len(yes)))
 	}
-	return nil
+	return r.guardProtection(p.Action)
 }
 
 // CheckNeeds returns "not now" if votes that are enough for the version in force could fail CheckDecided. Votes cannot
@@ -60,11 +61,13 @@ func (r *Roster) CheckNeeds(a Action) error {
 
 // CheckProposed is CheckNeeds for a leader, of the proposal that tx has just taken. It lets one in that version 3 can
 // still save. That takes a rise which drops no code version, since a drop lapses the proposal.
+// It also declines a proposal that would give up the protection without saying so.
 func (r *Roster) CheckProposed(tx rules.Txn, id string) error {
-	if !slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Apply < 3 }) {
-		return nil
+	action := loadProposal(tx, id).Action
+	if err := r.guardProtection(action); err != nil || !slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Apply < 3 }) {
+		return err
 	}
-	return r.CheckNeeds(loadProposal(tx, id).Action)
+	return r.CheckNeeds(action)
 }
 
 func (r *Roster) weakerRule(needs Threshold, enough string) error {

@@ -242,7 +242,7 @@ func pass(tx rules.Txn, position uint64, r *Roster, p *Proposal) *Roster {
 		return r
 	}
 	state := Applied
-	if !slices.Equal(d.Intended().Voters, r.Intended().Voters) {
+	if r.changesVotersFor(d) {
 		d.DecidedAt = position
 		d.settleTarget(tx, position, p)
 		if d.Target != nil {

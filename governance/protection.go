@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
@@ -9,6 +10,9 @@ import (
 
 // RuleUnprotected names the denial of a proposal that would give up the protection against a dishonest member, and does not say so.
 const RuleUnprotected = "gives-up-protection"
+
+// ProtectionInForceVersion is the first version of apply in which an unprotected target that waits does not excuse the next change of voters.
+const ProtectionInForceVersion = 5
 
 // BearsDishonestMember tells whether any two majorities of a set share voters of two different members. Majorities of an
 // even set share two voters, and those of an odd set only one. So it takes an even set in which no member owns two.
@@ -59,15 +63,49 @@ func (r *Roster) GivesUpProtection(a Action) bool {
 
 // checkProtection refuses a change of voters that gives up the protection without saying so. It is checked again at the
 // deciding vote, so two proposals that are each harmless cannot give it up between them.
-func (r *Roster) checkProtection(change NodeChange, after *Roster) error {
+func (r *Roster) checkProtection(change NodeChange, after *Roster, version int) error {
 	if change.Unprotected && !r.ProvesElections() {
 		return rules.NotNow("apply-version", "there is no protection to give up before version %d of apply, and version %d is in force", ElectionsVersion, r.ApplyVersion)
 	}
-	if reason := after.Weakness(after.Intended()); reason != "" && !change.Unprotected && r.Weakness(r.begun(), r.Intended()) == "" {
-		return rules.NotNow(RuleUnprotected, "afterwards one dishonest member could fork the ledger, because %s; keep an even number of voters with one for each owner, "+
-			"or give up the protection openly, with --unprotected (\"unprotected\": true under \"nodes\" in an action)", reason)
+	if version < ProtectionInForceVersion && r.Weakness(r.Intended()) != "" {
+		return nil
 	}
-	return nil
+	return r.checkKeepsProtection(change, after)
+}
+
+// checkKeepsProtection goes by the newest set that has begun. A target that only waits may yet be called off, so it excuses nothing.
+func (r *Roster) checkKeepsProtection(change NodeChange, after *Roster) error {
+	reason := after.Weakness(after.Intended())
+	if reason == "" || change.Unprotected || r.Weakness(r.begun()) != "" || !r.changesVotersFor(after) {
+		return nil
+	}
+	return rules.NotNow(RuleUnprotected, "afterwards one dishonest member could fork the ledger, because %s; keep an even number of voters with one for each owner, "+
+		"or give up the protection openly, with --unprotected (\"unprotected\": true under \"nodes\" in an action)", reason)
+}
+
+// guardProtection is checkKeepsProtection for a leader, of an action that an earlier version of apply allows.
+func (r *Roster) guardProtection(a Action) error {
+	if a.Nodes.IsZero() || r.ApplyVersion >= ProtectionInForceVersion {
+		return nil
+	}
+	after, err := r.amend(a, r.decidingVersion(a))
+	if err != nil {
+		return nil //nolint:nilerr // the rules answer for an action that is not valid
+	}
+	return r.checkKeepsProtection(a.Nodes, after)
+}
+
+func (r *Roster) changesVotersFor(after *Roster) bool {
+	return !slices.Equal(r.Intended().Voters, after.Intended().Voters)
+}
+
+// WeaknessAfter is Weakness once a proposal that makes this roster into after has been carried out. One that leaves
+// the voters alone gets no credit for another's change that is still unfinished.
+func (r *Roster) WeaknessAfter(after *Roster) string {
+	if r.changesVotersFor(after) {
+		return after.Weakness(after.Intended())
+	}
+	return after.Weakness(after.Current, after.begun(), after.Intended())
 }
 
 // DescribeProtection says in a sentence what a result of Weakness means.

@@ -33,6 +33,9 @@ func TestGivingUpTheProtectionMustBeSaid(t *testing.T) {
 	w.propose(retire("n11", "n12"))
 
 	w.wantState(w.pass(unprotected(retire("n12"))), "passed")
+	w.wantRefused(retire("n10", "n11"), "gives-up-protection", "9 voters") // the twelve are still in force
+	w.propose(setRule(governance.KindAuditor, governance.Rule{Count: 8, LapseSeconds: 3600}))
+	w.must(w.transition())
 	w.wantState(w.pass(retire("n10", "n11")), "passed") // it has been given up already
 
 	old := worldOf(t, governancetest.NewWith(1, 12, 4, governancetest.AtVersion2))

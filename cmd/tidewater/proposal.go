@@ -100,7 +100,10 @@ func (v proposalView) write(w io.Writer) {
 		fmt.Fprintln(w, "If it passes:")
 		writeItems(w, v.Consequences)
 	}
-	fmt.Fprintf(w, "%s%s\n\n", onlyIf(v.State == governance.Open && v.Obstacle == "", "Afterwards: "), governance.DescribeProtection(v.Weakness))
+	if v.BearsDishonestMember != nil {
+		fmt.Fprintln(w, "Afterwards:", governance.DescribeProtection(v.Weakness))
+	}
+	fmt.Fprintln(w)
 	v.writeStanding(w)
 }
 

@@ -72,9 +72,9 @@ func (a *app) proposing(cmd *cobra.Command, makeAction actionMaker) *cobra.Comma
 			return err
 		}
 		effects, needs := action.Describe(), roster.Needs(action)
-		weakness := roster.Weakness(roster.Intended())
+		weakness := roster.WeaknessAfter(roster)
 		if after, err := roster.PreviewProposal(action, read.Position+1, proved...); err == nil {
-			weakness = after.Weakness(after.Intended())
+			weakness = roster.WeaknessAfter(after)
 			holdings, _ := c.Holdings(ctx, action) // voters are shown them too, so a proposal need not wait for them
 			effects = slices.Concat(effects, roster.Consequences(after), holdings)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {

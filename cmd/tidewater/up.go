@@ -18,6 +18,9 @@ import (
 // upTimeout is how long a network gets to come up, unless --timeout is given.
 const upTimeout = time.Minute
 
+// upVoters is the smallest set that goes on through three failures, and that no one member can fork.
+const upVoters = 8
+
 func (a *app) upCommand() *cobra.Command {
 	options := localnet.Options{Detach: true}
 	cmd := &cobra.Command{
@@ -28,11 +31,14 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 		Args: cobra.NoArgs,
 	}
 	dir := networkFlag(cmd)
-	cmd.Flags().IntVar(&options.Nodes, "nodes", localnet.DefaultNodes, "voters in a new network")
+	cmd.Flags().IntVar(&options.Nodes, "nodes", upVoters, "voters in a new network; with fewer members than that, the default is the largest even number of them")
 	cmd.Flags().IntVar(&options.Members, "members", localnet.DefaultMembers, "members of a new network")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		open, isNew := localnet.Open, !localnet.Exists(*dir)
 		if isNew {
+			if !cmd.Flags().Changed("nodes") {
+				options.Nodes = max(min(upVoters, options.Members-options.Members%2), governance.MinVoters)
+			}
 			if err := localnet.CheckSize(options.Members, options.Nodes); err != nil {
 				return wrongCall("%w", err)
 			}
@@ -44,7 +50,7 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 			return err
 		}
 		if weakness := network.Genesis.Charter.Weakness(); isNew && weakness != "" {
-			progress("%s With --nodes 12, each of 12 members has one voter.", governance.DescribeProtection(weakness))
+			progress("%s So one member could fork this ledger. An even number of nodes, no more than there are members, prevents that.", governance.DescribeProtection(weakness))
 		}
 		if founded := len(network.Genesis.FirstSet().Voters); cmd.Flags().Changed("nodes") && options.Nodes != founded {
 			progress("%s was founded with %d nodes, and only a vote changes them: see 'tidewater node add --help'.", *dir, founded)

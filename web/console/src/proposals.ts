@@ -50,7 +50,8 @@ function protection(p: Proposal): Content {
   if (p.action.nodes?.unprotected && p.state === "open" && p.weakness) {
     return notice("bad", "It gives up the protection against a dishonest member.", sentence(`one member could then fork the ledger, because ${p.weakness}`));
   }
-  const voters = p.state === "open" && !p.obstacle ? "If it passes, the voters" : "The voters";
+  if (p.bears_dishonest_member === undefined) return null; // Only the Network page knows what is in force.
+  const voters = p.state === "open" ? "If it passes, the voters" : "Once this change is complete, the voters";
   return quiet(p.weakness ? `${voters} do not bear a dishonest member: ${p.weakness}.` : `${voters} bear a dishonest member.`);
 }
 
