@@ -93,6 +93,7 @@ type Client struct {
 	genesis    *governance.Genesis
 	options    Options
 	credential sig.Signer
+	stranded   error // why the writer key is not the credential: see replaceLostCredential
 	order      atomic.Pointer[receipt.Trust]
 	opened     time.Time
 
@@ -141,6 +142,9 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	if options.Governing {
 		c.credential = profile.GovernanceKey
+	}
+	if options.mendsOffline() && !options.Governing {
+		c.replaceLostCredential()
 	}
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)

@@ -27,7 +27,9 @@ func (*Unsigned) Error() string {
 
 // draft returns the write's first receipt if it has been saved, so that a change of several steps can go on, and otherwise Unsigned.
 func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
-	if earlier, err := c.savedUnder(ctx, w.Ref); err != nil {
+	if earlier, err := c.savedUnder(ctx, w.Ref); c.stranded != nil && hasRule(err, RuleForbidden) {
+		return nil, c.draftUnseen(w)
+	} else if err != nil {
 		return nil, err
 	} else if earlier != nil && bytes.Equal(earlier.Write.Body(), w.Body()) {
 		r, err := c.Receipt(ctx, earlier.Position)
@@ -41,7 +43,7 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 		return nil, err
 	}
 	member, known := roster.Member(c.profile.Name)
-	if !known || member.Left {
+	if !known {
 		return nil, errorf(WrongCall, RuleForbidden, "%s is not a member, and so has no governance key", c.profile.Name)
 	}
 	d := c.newDraft(member.GovernanceKey(), now, w)
@@ -54,10 +56,13 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 		}
 		d.Subject = &governance.Subject{Proposer: p.Proposer, Ref: p.Ref, Motion: p.Motion}
 	}
-	unsigned := &Unsigned{d, roster.ApplyVersion >= 3}
+	return nil, errUnsigned(&Unsigned{d, roster.ApplyVersion >= 3})
+}
+
+func errUnsigned(unsigned *Unsigned) *Error {
 	e := errorf(WrongCall, "no-key", "%v", unsigned)
 	e.objection = unsigned
-	return nil, e
+	return e
 }
 
 // DraftApproval returns the approval of an instruction that is waiting, for a writer key that is offline to sign. If file
@@ -117,11 +122,12 @@ func (u *Unsigned) prove(cards []governance.Card) {
 }
 
 // SubmitDraft saves a draft that has been signed, and returns the receipt of its act. It needs no governance key, and is safe to repeat.
+// Any member may submit the addition of a key, since the draft's own member may have no key left to connect with.
 func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err error) {
 	switch _, err := d.Describe(); {
 	case err != nil:
 		return nil, errorf(WrongCall, "invalid", "%v", err)
-	case d.Ledger != c.genesis.ID() || d.Member != c.profile.Name:
+	case d.Ledger != c.genesis.ID() || d.Member != c.profile.Name && !d.addsKey():
 		return nil, errorf(WrongCall, ruleProfile, "the draft is of %s on ledger %v: submit it with a profile of that member", d.Member, d.Ledger)
 	case !d.Signed():
 		return nil, errorf(WrongCall, "bad-signature", "the draft is not signed, or has been changed since: sign it where its key is")

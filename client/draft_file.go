@@ -28,7 +28,7 @@ type Draft struct {
 	Ledger    entry.ID      `json:"ledger"`
 	Member    string        `json:"member"`
 	KeyNumber uint32        `json:"key_number"`
-	Key       sig.PublicKey `json:"key"`
+	Key       sig.PublicKey `json:"key,omitzero"` // Sign fills it in, if the draft was prepared without the ledger
 	Expiry    entry.Time    `json:"expiry"`
 	// Writes ends with the act. Before a proposal come the proofs of its cards. Each is a request of its own.
 	Writes []DraftWrite `json:"writes"`
@@ -97,6 +97,12 @@ func (d *Draft) describe(w entry.Write) ([]string, error) {
 // IsApproval tells whether a draft that Describe accepts is for a writer key to sign, and not the governance key.
 func (d *Draft) IsApproval() bool { return entry.Op(d.Writes[0].Body[0]) < entry.FirstGovernanceOp }
 
+// addsKey tells whether a draft that Describe accepts is a governance.AddKey.
+func (d *Draft) addsKey() bool {
+	w, _ := entry.ParseWrite(d.Writes[0].Body)
+	return w.Op == governance.OpChangeKeys && strings.HasPrefix(w.Ref, "add-key/")
+}
+
 // Request returns the request of one write.
 func (d *Draft) Request(index int) *entry.Request {
 	w := d.Writes[index]
@@ -111,11 +117,12 @@ func (d *Draft) Sign(ledger entry.ID, member string, key sig.Signer, now entry.T
 		return err
 	case d.Ledger != ledger:
 		return fmt.Errorf("the draft is for another ledger, %v", d.Ledger)
-	case d.Member != member || d.Key != key.Public():
+	case d.Member != member || d.Key != key.Public() && (d.Key != sig.PublicKey{} || !d.addsKey()):
 		return fmt.Errorf("the draft is for key %s of %s, and this is key %s of %s", governance.KeyText(d.Key), d.Member, governance.KeyText(key.Public()), member)
 	case now > d.Expiry || d.Expiry > now.Add(DraftLifetime+24*time.Hour):
 		return fmt.Errorf("a draft lasts for 7 days, but this one ends at %v and this machine's clock says %v: prepare it again, or set the clock", d.Expiry, now)
 	}
+	d.Key = key.Public()
 	for i := range d.Writes {
 		request := d.Request(i)
 		if err := request.SignWith(ledger, key); err != nil {

@@ -162,11 +162,7 @@ func (c *Client) AddWriterKey(ctx context.Context, key sig.Signer) (number uint3
 
 // ensureAdded is AddWriterKey, but succeeds with no receipt if the write is in an accepted loss and the roster lists the key.
 func (c *Client) ensureAdded(ctx context.Context, key sig.Signer) (number uint32, saved *Saved, err error) {
-	proved, err := governance.ProveKey(c.genesis.ID(), c.profile.Name, key)
-	if err != nil {
-		return 0, nil, errCannotSign(err)
-	}
-	if saved, err = c.Write(ctx, governance.AddKey(proved)); err != nil && !hasRule(err, RuleLostEntry) {
+	if saved, err = c.addKey(ctx, key); err != nil && !hasRule(err, RuleLostEntry) {
 		return 0, nil, err
 	}
 	member, err := c.ownMember(ctx)
@@ -180,7 +176,23 @@ func (c *Client) ensureAdded(ctx context.Context, key sig.Signer) (number uint32
 	return listed.Number, saved, nil
 }
 
-// ownMember reads the client's member for a change of key. One that has left has no keys.
+// addKey saves the write that adds a key. If that is saved already, it needs no signature, so that
+// a rotation can be finished, and the next begun, after its new key has been lost.
+func (c *Client) addKey(ctx context.Context, key sig.Signer) (*Saved, error) {
+	proved, unusable := governance.ProveKey(c.genesis.ID(), c.profile.Name, key)
+	if unusable == nil {
+		return c.Write(ctx, governance.AddKey(proved))
+	}
+	first, err := c.savedUnder(ctx, governance.AddKey(governance.NewKey{Public: key.Public()}).Ref)
+	if err != nil {
+		return nil, err
+	} else if first == nil {
+		return nil, errCannotSign(unusable)
+	}
+	return c.Write(ctx, first.Write)
+}
+
+// ownMember reads the client's member for a change of key.
 func (c *Client) ownMember(ctx context.Context) (member governance.Member, err error) {
 	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
 	if err == nil {

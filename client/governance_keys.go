@@ -57,6 +57,9 @@ type KeyChanged struct {
 // AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
 // profile before, it returns the first receipt.
 func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error) {
+	if c.stranded != nil {
+		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v: mend this profile with 'tidewater member key rotate' first", c.stranded)
+	}
 	change, err := c.keys().addProfile(ctx, dir)
 	return change, checkReceipt(change.Saved, err)
 }
@@ -333,11 +336,9 @@ func (k keyChanger) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, 
 	if err != nil {
 		return KeyChanged{}, err
 	}
-	key, err := ensureKey(pending, func() (sig.Signer, error) { return place.NewKey(p.Name, "writer") })
+	key, err := k.pendingKey(ctx, p, place)
 	if err != nil {
 		return KeyChanged{}, err
-	} else if k.options.NewKeys != nil && !place.holds(key) {
-		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%s is another key, in %v, from a change that is unfinished: finish that first, by naming no place for the key", pending, placeOf(key))
 	}
 	number, saved, err := k.ledger.ensureAdded(ctx, key)
 	added := *p

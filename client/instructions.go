@@ -169,4 +169,3 @@ func (d *Done) matchFile(secret []byte) error {
 	}
 	return errorf(Refused, RuleWrongDocument, "the write that was filed does not commit to this document, so it is not approved")
 }
-

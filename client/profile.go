@@ -125,7 +125,7 @@ func loadProfile(dir string, options Options) (*Profile, error) {
 		return nil, err
 	}
 	if options.WriterKey == nil {
-		if p.WriterKey, err = readKey(p.WriterKeyPath()); err != nil && (!options.Governing || !errors.Is(err, fs.ErrNotExist)) {
+		if p.WriterKey, err = readKey(p.WriterKeyPath()); err != nil && (!options.Governing && !options.mendsOffline() || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 	}

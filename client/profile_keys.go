@@ -44,7 +44,20 @@ func (p KeyPlace) NewKey(owner, use string) (sig.Signer, error) {
 	if err != nil {
 		return nil, errCannotSign(err)
 	}
-	return sig.NewSigner(key)
+	signer, err := sig.NewSigner(key)
+	if err != nil {
+		return nil, err
+	}
+	if err := tryKey(signer); err != nil { // before any file names it
+		return nil, errCannotSign(err)
+	}
+	return signer, nil
+}
+
+// tryKey fails unless a key can sign now. What it signs means nothing to a ledger.
+func tryKey(key sig.Signer) error {
+	_, err := key.TrySign([]byte("tidewater test of a key v1\n"))
+	return err
 }
 
 // holds tells whether a key is one that NewKey could have given.

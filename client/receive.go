@@ -102,7 +102,7 @@ func (f *flight) verify(reply *protocol.WriteReply, certificate *verifier.Certif
 			continue
 		}
 		header, rest, err := entry.ParseHeader(result.Header)
-		if err != nil || len(rest) > 0 || header.Member != c.profile.Name {
+		if err != nil || len(rest) > 0 || header.Member != f.request.Member {
 			return nil, fmt.Errorf("the entry at position %d is not this member's write", result.Position)
 		}
 		scratch = append(append(scratch[:0], result.Header...), body...)

@@ -41,7 +41,7 @@ func (p *Profile) withSigners(options Options) (_ *Profile, err error) {
 	return &changed, nil
 }
 
-// tryCredential fails unless the key that the client connects with can sign now. What it signs means nothing to a ledger.
+// tryCredential fails unless the key that the client connects with can sign now.
 func (c *Client) tryCredential() error {
 	if !isOutside(c.credential) {
 		return nil
@@ -50,7 +50,7 @@ func (c *Client) tryCredential() error {
 	if c.options.Governing {
 		number = c.profile.GovernanceKeyNumber
 	}
-	_, err := c.credential.TrySign([]byte("tidewater test of a key v1\n"))
+	err := tryKey(c.credential)
 	if c.reportSigning(number, err); err != nil {
 		return errCannotSign(err)
 	}

@@ -85,6 +85,7 @@ func (a *app) signerOf(d *client.Draft) (*client.Profile, sig.Signer, error) {
 
 func (a *app) draftSubmitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "submit FILE", Short: "Save a signed draft, from any profile of its member; sending it again is safe", Args: cobra.ExactArgs(1)}
+	cmd.Long = cmd.Short + ".\nAny member can submit the addition of a key, for a member that has no writer key left."
 	receipt := cmd.Flags().String("receipt", "", "write the receipt to this `file`")
 	submit := a.connected(func(ctx context.Context, c *client.Client, args []string) error {
 		d, err := audit.ReadFile(args[0], client.ParseDraft)
@@ -138,6 +139,6 @@ func (a *app) printDraft(d *client.Draft, path, afterwards string) error {
 		} else {
 			fmt.Fprintf(w, "It is not signed, and can be used until %v. Where its key is, read it and then run:\n\n  tidewater draft sign %s\n", d.Expiry, shellQuote(path))
 		}
-		fmt.Fprint(w, afterwards)
+		fmt.Fprint(w, onlyIf(d.Key == sig.PublicKey{}, "\nThis profile has no key to connect with. Any other profile can submit the signed draft, also another member's.\n"), afterwards)
 	})
 }

@@ -3,6 +3,9 @@ package main
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +49,9 @@ func (w *governanceWrite) run(write connectedFunc) runFunc {
 		err = w.app.connectedWith(options, write)(cmd, args)
 		if unsigned, drafted := errors.AsType[*client.Unsigned](err); drafted {
 			return w.keepDraft(cmd, unsigned.Draft)
+		}
+		if missing, ok := errors.AsType[*fs.PathError](err); ok && options.Offline && strings.HasPrefix(filepath.Base(missing.Path), "writer-") {
+			return wrongCall("%w; if that key is lost, replace it with 'tidewater member key rotate --prepare FILE', and --hsm none or --hsm URI", err)
 		}
 		if err == nil || exitStatus(err) == exitWrongCall {
 			return err

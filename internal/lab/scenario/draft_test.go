@@ -10,11 +10,7 @@ import (
 func TestAMemberGovernsWithItsKeyOffline(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
-	d.shell("bank1", "mkdir vault && mv $TIDEWATER_AS/governance-0.key vault && cp $TIDEWATER_AS/{profile,genesis}.json vault", 0)
-	const carry = `
-		bank1 0 draft sign d.json --as vault => It is signed
-		bank1 0 draft submit d.json => Saved at position
-	`
+	carry := d.toVault("bank1")
 	d.script(`
 		bank1 0 member create bank6 --name bank6 --class bank
 		bank1 2 propose member --add bank6 => tidewater draft

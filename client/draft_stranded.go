@@ -1,0 +1,38 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/sig"
+)
+
+// A member is stranded if its governance key is offline and its only writer key is lost, since no node then answers it.
+// It drafts the addition of a new key without the ledger, and another member submits that. From then on it connects under the new key.
+
+// mendsOffline tells whether a client may have to replace a writer key that it cannot use. The place of a lost key
+// is not known, so that of the new one must be named.
+func (o *Options) mendsOffline() bool { return o.Offline && o.NewKeys != nil }
+
+// replaceLostCredential has the client connect under a rotation's new key, if the writer key is missing or cannot sign.
+func (c *Client) replaceLostCredential() {
+	if c.credential == nil {
+		c.stranded = fmt.Errorf("%s is missing", c.profile.WriterKeyPath())
+	} else if c.stranded = tryKey(c.credential); c.stranded == nil {
+		return
+	}
+	var err error
+	if c.credential, err = readKey(c.profile.path(pendingKeyFile)); err != nil {
+		c.credential = sig.GenerateKey() // The rotation makes that key, or says why its file cannot be read.
+	}
+}
+
+// draftUnseen is draft for a stranded client whose key the nodes do not know yet.
+func (c *Client) draftUnseen(w entry.Write) error {
+	if w.Op != governance.OpChangeKeys {
+		return errorf(WrongCall, "no-key", "%v", c.stranded)
+	}
+	return errUnsigned(&Unsigned{Draft: c.newDraft(governance.Key{Number: c.profile.GovernanceKeyNumber}, entry.TimeOf(time.Now()), w)})
+}
