@@ -72,6 +72,7 @@ type keyChanger struct {
 	options    *Options
 	shareNodes func(with *Profile) error
 	recovered  bool // the ledger has a recovery order
+	stranded   bool // the nodes may not know the key that the client connects with
 }
 
 // keyLedger is all that a keyChanger asks of the client.
@@ -85,7 +86,7 @@ type keyLedger interface {
 }
 
 func (c *Client) keys() keyChanger {
-	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil}
+	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil, c.stranded != nil}
 }
 
 // shareNodes gives a new profile this one's recovery order and list of nodes.

@@ -39,7 +39,9 @@ func (k keyChanger) undoVoidRotations(ctx context.Context, p *Profile) error {
 		return nil
 	}
 	member, err := k.ledger.ownMember(ctx)
-	if err != nil {
+	if k.stranded && hasRule(err, RuleForbidden) { // It revokes nothing before it has come here again under its new key.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	number := p.WriterKeyNumber
