@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -36,8 +37,14 @@ func (s *session) newTransfers() *join.Node {
 
 func (s *session) lineage() (receipt.Lineage, *entry.Certificate, error) {
 	committed := s.pipeline.Committed()
+	certificate := committed.Certificate
 	links, err := s.pipeline.Links(committed)
-	return receipt.Lineage{Genesis: s.home.Genesis.Hash(), First: s.home.Genesis.FirstSet(), Links: links}, committed.Certificate, err
+	// After a snapshot from within a transition, the last link's path lies in the history that has yet to be filled in.
+	// The earlier links are enough for that, though they do not reach the newest certificate.
+	if errors.Is(err, ledger.ErrMissing) && len(links) > 0 {
+		links, certificate, err = links[:len(links)-1], nil, nil
+	}
+	return receipt.Lineage{Genesis: s.home.Genesis.Hash(), First: s.home.Genesis.FirstSet(), Links: links}, certificate, err
 }
 
 // bulkPeers is the session as a join.Peers.
