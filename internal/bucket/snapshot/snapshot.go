@@ -1,4 +1,4 @@
-// Package snapshot keeps snapshots of the state in a bucket.
+// Package snapshot keeps snapshots of the state in a bucket, or in a folder that is laid out like one.
 //
 // A snapshot is an object under rows/NAME/ for each range of keys, and then a list of those ranges at snapshots/NAME.
 // None of it is trusted: the reader has the root entry at which the snapshot ends, and that has the digest of the rows.
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	folder  = "snapshots"
-	version = 1
+	folder     = "snapshots"
+	rowsFolder = "rows"
+	version    = 1
 
 	maxListBytes  = 16 << 20
 	maxRangeBytes = 256 << 20 // a state of 4 TB, in as many ranges as there may be
@@ -41,8 +43,20 @@ type Name struct {
 
 func (n Name) String() string { return fmt.Sprintf("%015d-%d-%016x", n.Size, n.Time, n.attempt) }
 
+func parseName(text string) (n Name, ok bool) {
+	_, err := fmt.Sscanf(text, "%d-%d-%x", &n.Size, &n.Time, &n.attempt)
+	return n, err == nil && n.String() == text && n.Size > 0
+}
+
 func (n Name) key() string          { return folder + "/" + n.String() }
-func (n Name) rowsKey(i int) string { return fmt.Sprintf("rows/%v/%05d", n, i) }
+func (n Name) rowsKey(i int) string { return fmt.Sprintf("%s/%05d", n.rowsFolder(), i) }
+func (n Name) rowsFolder() string   { return rowsFolder + "/" + n.String() }
+
+// Shelf is where a node stores snapshots: a bucket.Bucket or a Disk.
+type Shelf interface {
+	bucket.Source
+	Write(ctx context.Context, key string, from io.Reader, size int64) error
+}
 
 // Stored is a snapshot that has been uploaded whole.
 type Stored struct {
@@ -54,8 +68,7 @@ type Stored struct {
 func List(ctx context.Context, from bucket.Source) (found []Stored, err error) {
 	objects, err := from.List(ctx, folder)
 	for _, o := range objects {
-		var n Name
-		if _, err := fmt.Sscanf(o.Name, "%d-%d-%x", &n.Size, &n.Time, &n.attempt); err == nil && n.String() == o.Name && n.Size > 0 && 0 < o.Size && o.Size <= maxListBytes {
+		if n, ok := parseName(o.Name); ok && 0 < o.Size && o.Size <= maxListBytes {
 			found = append(found, Stored{n, o.Size})
 		}
 	}
@@ -78,7 +91,7 @@ func NewUpload(rows *state.Snapshot, size uint64, time entry.Time) *Upload {
 
 // Continue returns nil once the bucket has given all of the snapshot back. After a failure it may be called again.
 // pace is told of the bytes of each range.
-func (u *Upload) Continue(ctx context.Context, to *bucket.Bucket, pace func(bytes int)) error {
+func (u *Upload) Continue(ctx context.Context, to Shelf, pace func(bytes int)) error {
 	var rows bytes.Buffer
 	compressor := s2.NewWriter(&rows, s2.WriterSnappyCompat(), s2.WriterConcurrency(1))
 	for ; u.done < len(u.ranges); u.done++ {
@@ -108,7 +121,7 @@ func (w pacedWriter) Write(b []byte) (int, error) {
 	return w.Writer.Write(b)
 }
 
-func store(ctx context.Context, to *bucket.Bucket, key string, data []byte) error {
+func store(ctx context.Context, to Shelf, key string, data []byte) error {
 	if err := to.Write(ctx, key, bytes.NewReader(data), int64(len(data))); err != nil {
 		return err
 	}
@@ -132,14 +145,24 @@ func parseList(list []byte) (ranges []state.KeyRange, err error) {
 	return ranges, r.Finish("list of a snapshot's ranges")
 }
 
+func (s Stored) ranges(ctx context.Context, from bucket.Source) ([]state.KeyRange, error) {
+	list := make([]byte, s.listBytes)
+	if err := bucket.Insist(ctx, from, s.key(), list, 0); err != nil {
+		return nil, err
+	}
+	ranges, err := parseList(list)
+	return ranges, useless(err)
+}
+
+func (s Stored) openRows(ctx context.Context, from bucket.Source, i int, r state.KeyRange) (*bufio.Reader, error) {
+	data := make([]byte, r.Bytes)
+	return bufio.NewReader(s2.NewReader(bytes.NewReader(data))), bucket.Insist(ctx, from, s.rowsKey(i), data, 0)
+}
+
 // Download builds a store from a snapshot. The caller vouches that root is the committed entry before the snapshot's size.
 // It keeps the ranges that an earlier call has received. progress is told of each range, on any goroutine.
 func (s Stored) Download(ctx context.Context, from bucket.Source, root *entry.Root, into state.Config, progress func(bytes, total uint64)) error {
-	list := make([]byte, s.listBytes)
-	if err := bucket.Insist(ctx, from, s.key(), list, 0); err != nil {
-		return err
-	}
-	ranges, err := parseList(list)
+	ranges, err := s.ranges(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -160,10 +183,9 @@ func (s Stored) Download(ctx context.Context, from bucket.Source, root *entry.Ro
 			if _, received := rows.Received(i); received || ctx.Err() != nil {
 				return ctx.Err()
 			}
-			data := make([]byte, r.Bytes)
-			err := bucket.Insist(ctx, from, s.rowsKey(i), data, 0)
+			exported, err := s.openRows(ctx, from, i, r)
 			if err == nil {
-				_, err = rows.Receive(i, bufio.NewReader(s2.NewReader(bytes.NewReader(data))))
+				_, err = rows.Receive(i, exported)
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.rowsKey(i), err)

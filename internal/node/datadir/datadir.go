@@ -46,6 +46,9 @@ func (c Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 // LedgerDir returns the ledger's folder.
 func (c Config) LedgerDir() string { return c.path("ledger") }
 
+// ArchiveDir returns the archive's folder.
+func (c Config) ArchiveDir() string { return c.path(archivePart) }
+
 // State returns the settings of the state store.
 func (c Config) State() state.Config {
 	return state.Config{FS: c.FS, Dir: c.workPath("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes, Log: c.Log}

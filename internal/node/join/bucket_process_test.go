@@ -182,16 +182,7 @@ func TestStatesDamagedInTheSameRowsPastALossMendFromABucket(t *testing.T) {
 	c.storeSnapshot("n2", settings)
 	c.write(200)
 	c.must(c.Down())
-	for _, name := range c.Nodes() {
-		tables, err := filepath.Glob(filepath.Join(c.DataDir(name), "state", "store", "*.table"))
-		c.must(err)
-		for _, path := range tables { // Each table's first page has its lowest keys.
-			table, err := os.ReadFile(path)
-			c.must(err)
-			table[100] ^= 1
-			c.must(os.WriteFile(path, table, 0o600))
-		}
-	}
+	c.spoilLowestRows()
 	c.must(c.Start(c.Nodes()...))
 	c.awaitLog("n2", "fetching a snapshot from the bucket", 1)
 	c.write(1)
@@ -204,4 +195,18 @@ func (c *cluster) storeSnapshot(name string, settings bucket.Settings) {
 	c.setBucket(name, &nodedir.Bucket{Settings: settings})
 	c.must(c.Start(name))
 	c.awaitLog(name, "a snapshot has been stored", 1)
+}
+
+// spoilLowestRows damages the same rows in the state of every node.
+func (c *cluster) spoilLowestRows() {
+	for _, name := range c.Nodes() {
+		tables, err := filepath.Glob(filepath.Join(c.DataDir(name), "state", "store", "*.table"))
+		c.must(err)
+		for _, path := range tables { // Each table's first page has its lowest keys.
+			table, err := os.ReadFile(path)
+			c.must(err)
+			table[100] ^= 1
+			c.must(os.WriteFile(path, table, 0o600))
+		}
+	}
 }

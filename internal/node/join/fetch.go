@@ -35,7 +35,7 @@ type fetch struct {
 	folder    datadir.Config
 	givenUp   map[uint64]int // how often the snapshot of each size was
 	soundOnly bool           // it takes no snapshot that is known to be damaged, or that it has given up
-	// storedRests has, for each snapshot in the bucket that has failed, when it may be tried again.
+	// storedRests has, for each stored snapshot that has failed, when it may be tried again.
 	storedRests map[snapshot.Name]time.Time
 
 	banned sync.Map // names of sources that have sent something wrong
@@ -64,7 +64,7 @@ func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool)
 		if o == nil {
 			o, root = f.findPreface(ctx)
 		}
-		if o == nil && f.fromBucket(ctx) {
+		if o == nil && f.fromShelf(ctx) {
 			return nil
 		} else if o == nil && ctx.Err() != nil {
 			return ctx.Err()
@@ -89,7 +89,7 @@ func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool)
 			f.givenUp[o.base.End()]++
 		}
 		n.Log.Warn("starting the snapshot over", "size", o.base.End(), "cause", err)
-		if f.fromBucket(ctx) {
+		if f.fromShelf(ctx) {
 			return nil
 		}
 	}

@@ -75,6 +75,7 @@ type Node struct {
 	readBack  readBack
 	checkable checkable
 	census    atomic.Pointer[census]
+	unshelved atomic.Pointer[error] // why the node has no snapshot that counts, once it has failed to store one
 }
 
 // trust returns what the node itself knows of the node sets.

@@ -41,7 +41,9 @@ func (n *Node) Keep(ctx context.Context) {
 	watching.Go(func() { n.takeCensuses(ctx) })
 	if n.Bucket != nil {
 		watching.Go(func() { n.Bucket.Run(ctx) })
-		watching.Go(func() { n.storeSnapshots(ctx) })
+	}
+	if shelves := n.shelves(); len(shelves) > 0 {
+		watching.Go(func() { newShelver(n, shelves[0]).run(ctx) })
 	}
 	for lookedAt := time.Now(); ctx.Err() == nil; wake.Poll(ctx, retryPause) {
 		if n.wantedEntries() > 0 {

@@ -20,7 +20,7 @@ const (
 )
 
 // findPreface waits for a verified preface of a snapshot that is ahead of this node, and asks for one to be
-// made if there is none. It returns nil once ctx ends, or once it has waited a while and the bucket has one.
+// made if there is none. It returns nil once ctx ends, or once it has waited a while and it has stored one.
 func (f *fetch) findPreface(ctx context.Context) (found *preface, root *entry.Root) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup

@@ -3,7 +3,6 @@ package join
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,126 +10,84 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/node/datadir"
-	"tidewater.example/tidewater/internal/wake"
 )
 
-// Past a lost range no replay can make the state again, so a node then stores a snapshot in its bucket. It may also
-// store one at intervals, for auditors.
+// This file takes a state back from the snapshots that shelve.go has stored.
 
-const (
-	storedPoll  = time.Second
-	storedRetry = 10 * time.Second
-	// An upload is given up after so many failures, since its pin takes ever more room.
-	maxUploadFailures = 100
-)
-
-// storeSnapshots stores each snapshot that is due, until ctx ends.
-func (n *Node) storeSnapshots(ctx context.Context) {
-	var newest snapshot.Name
-	for pause, failing := storedPoll, false; wake.Sleep(ctx, pause); {
-		if pause = storedPoll; n.isRetired(n.Name) || n.Following == nil || !n.Following() || !n.isOutdated(newest) {
-			continue
-		}
-		stored, err := snapshot.List(ctx, n.bucket.store)
-		if len(stored) > 0 {
-			newest = stored[0].Name
-		}
-		if err == nil && n.isOutdated(newest) {
-			err = n.storeSnapshot(ctx)
-			pause = storedRetry // A bucket may be slow to list it.
-		}
-		if err != nil && !failing && ctx.Err() == nil {
-			n.Log.Warn("a snapshot could not be stored in the bucket, and the node will try again", "cause", err)
-		}
-		if failing = err != nil; failing {
-			pause = storedRetry
-		}
-	}
+// shelf is a place for snapshots, and its name in the log.
+type shelf struct {
+	snapshot.Shelf
+	name string
 }
 
-func (n *Node) isOutdated(stored snapshot.Name) bool {
-	view := n.State.View()
-	defer view.Release()
-	if every := n.bucket.snapshotEvery; every > 0 && stored.Time.Add(every) <= view.Time() {
-		return true
+// shelves returns where the node may have snapshots. It stores new ones on the first. A snapshot is of use only with the
+// history after it, so without a bucket it lies in the archive, and shares no file and no volume of its own with the state.
+func (n *Node) shelves() (shelves []shelf) {
+	if n.bucket.store != nil {
+		shelves = append(shelves, shelf{n.bucket.store, "the bucket"})
 	}
-	lost := n.Ledger.Accepted()
-	return len(lost) > 0 && stored.Size <= lost[len(lost)-1].End
+	if n.Folder.FS != nil {
+		shelves = append(shelves, shelf{snapshot.Disk{FS: n.Folder.FS, Dir: n.Folder.ArchiveDir()}, "the archive"})
+	}
+	return shelves
 }
 
-func (n *Node) storeSnapshot(ctx context.Context) error {
-	size := n.stateSize()
-	for slices.Max(append(n.State.Snapshots(), 0)) < size {
-		if n.State.Pin(); !wake.Sleep(ctx, storedPoll) {
-			return ctx.Err()
-		}
-	}
-	size = slices.Max(append(n.State.Snapshots(), size))
-	root, err := n.rootEntryBefore(size)
-	if err != nil {
-		return err
-	}
-	rows, err := n.State.OpenSnapshot(size)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	upload := snapshot.NewUpload(rows, size, root.Time)
-	for failures := 0; ; failures++ {
-		err := upload.Continue(ctx, n.bucket.store.Bucket, func(bytes int) { n.yield(ctx, bytes) })
-		if err == nil {
-			n.Log.Info("a snapshot has been stored in the bucket", "size", size)
-		}
-		if err == nil || failures == maxUploadFailures || !wake.Sleep(ctx, storedRetry) {
-			return err
-		}
-	}
-}
-
-func (n *Node) rootEntryBefore(size uint64) (*entry.Root, error) {
-	stored, err := n.Ledger.Entry(size - 1)
+// rootEntryOf returns the entry of this node's history at which a snapshot claims to end.
+func (n *Node) rootEntryOf(name snapshot.Name) (*entry.Root, error) {
+	stored, err := n.Ledger.Entry(name.Size - 1)
 	if err != nil {
 		return nil, err
 	}
-	return entry.ParseRoot(stored)
+	return name.RootIn(stored)
+}
+
+// shelved is a snapshot, and where it is.
+type shelved struct {
+	snapshot.Stored
+	on shelf
 }
 
 // usableSnapshots returns the stored snapshots from which a mending node could replay its own history.
-func (f *fetch) usableSnapshots(ctx context.Context) []snapshot.Stored {
-	if f.bucket.store == nil || f.Following != nil {
+func (f *fetch) usableSnapshots(ctx context.Context) (usable []shelved) {
+	if f.Following != nil {
 		return nil
 	}
 	after := f.stateSize()
 	if holes := f.Ledger.Missing(); len(holes) > 0 {
 		after = max(after, holes[len(holes)-1].End)
 	}
-	stored, _ := snapshot.List(ctx, f.bucket.store) // The keeper reports a bucket that is down.
-	return slices.DeleteFunc(stored, func(s snapshot.Stored) bool {
-		return s.Size <= after || s.Size > f.Ledger.Committed() || time.Now().Before(f.storedRests[s.Name])
-	})
+	for _, on := range f.shelves() {
+		stored, _ := snapshot.List(ctx, on) // The next call tries again, and the keeper reports a bucket that is down.
+		for _, s := range stored {
+			if after < s.Size && s.Size <= f.Ledger.Committed() && !time.Now().Before(f.storedRests[s.Name]) {
+				usable = append(usable, shelved{s, on})
+			}
+		}
+	}
+	return usable
 }
 
-// fromBucket is for a node to which no peer gives a snapshot. It tells whether one from the bucket is to be installed.
-func (f *fetch) fromBucket(ctx context.Context) bool {
+// fromShelf is for a node to which no peer gives a snapshot. It tells whether a stored one is to be installed.
+func (f *fetch) fromShelf(ctx context.Context) bool {
 	for _, stored := range f.usableSnapshots(ctx) {
 		began := time.Now()
-		f.Log.Info("fetching a snapshot from the bucket", "size", stored.Size)
+		f.Log.Info("fetching a snapshot from "+stored.on.name, "size", stored.Size)
 		err := f.installStored(ctx, stored)
 		if err == nil || ctx.Err() != nil {
 			return err == nil
 		}
 		f.storedRests[stored.Name] = time.Now().Add(storedRetry + time.Since(began))
-		f.Log.Warn("a snapshot in the bucket could not be used", "size", stored.Size, "cause", errors.Join(err, datadir.DiscardIncoming(f.folder)))
+		f.Log.Warn("a snapshot in "+stored.on.name+" could not be used", "size", stored.Size, "cause", errors.Join(err, datadir.DiscardIncoming(f.folder)))
 	}
 	return false
 }
 
-func (f *fetch) installStored(ctx context.Context, stored snapshot.Stored) error {
+func (f *fetch) installStored(ctx context.Context, stored shelved) error {
 	base, err := f.Ledger.Base(stored.Size)
 	if err != nil {
 		return err
 	}
-	root, err := f.rootEntryBefore(stored.Size)
+	root, err := f.rootEntryOf(stored.Name)
 	if err == nil && keptPreface(f.folder.Incoming()) != nil { // It would pass for the proof of this state.
 		err = datadir.DiscardIncoming(f.folder)
 	}
@@ -140,7 +97,7 @@ func (f *fetch) installStored(ctx context.Context, stored snapshot.Stored) error
 	var done atomic.Uint64
 	var begun sync.Once
 	f.snapshot.begin(PhaseSnapshot, 0, nil)
-	if err := stored.Download(ctx, f.bucket.store, root, f.folder.Incoming(), func(bytes, total uint64) {
+	if err := stored.Download(ctx, stored.on, root, f.folder.Incoming(), func(bytes, total uint64) {
 		begun.Do(func() { f.snapshot.begin(PhaseSnapshot, total, done.Load) })
 		done.Add(bytes)
 	}); err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -193,28 +192,13 @@ func (im *Import) take(i int, rows func(add func(key, value []byte) error) error
 		return digest, err
 	}
 	defer notes.file.Close()
-	hasher, begun := newRowHasher(switchAtGenesis(im.config.Genesis)), false
-	err = rows(func(key, value []byte) error {
-		if bytes.Equal(key, switchKey) {
-			if r := entry.NewReader(value); !begun { // A later piece's may not change how a part's rows are hashed.
-				hasher.since = r.Uint()
-			}
-			return nil
-		}
-		if !p.span.contains(key) || !isStateKey(key) || len(value) == 0 {
-			return fmt.Errorf("%w: key %.60q has no value, or does not belong in its range", ErrBadSnapshot, key)
-		}
-		// Keys must ascend strictly: the digest cannot tell 65,536 copies of a row from none.
-		if err := part.Add(key, value); errors.Is(err, rowstore.ErrOrder) {
-			return fmt.Errorf("%w: key %.60q is repeated or out of order", ErrBadSnapshot, key)
-		} else if err != nil {
+	p.sum, err = sumRows(im.config.Genesis, p.span, rows, func(key, value []byte) error {
+		if err := part.Add(key, value); err != nil {
 			return err
 		}
-		hasher.add(key, value)
-		begun = true
 		return notes.add(key, value)
 	})
-	if p.sum = hasher.finish(); err != nil {
+	if err != nil {
 		return digest, err
 	}
 	if err := errors.Join(notes.spill(), notes.file.Sync(), disk.SyncDir(im.config.FS, im.config.path(importFolder))); err != nil {
@@ -229,17 +213,18 @@ func (im *Import) take(i int, rows func(add func(key, value []byte) error) error
 // Finish checks all rows against the root entry. If they match, it leaves a closed and synced store
 // in the folder. After ErrMismatch, ranges may be received again. After ErrDamaged the folder must be removed.
 func (im *Import) Finish() error {
-	at := im.at
-	at.sum.since = im.parts[0].sum.since
+	var all wholeSum
 	for i := range im.parts {
 		if !im.parts[i].received {
 			return fmt.Errorf("range %d of the snapshot has not been received", i)
 		}
-		at.sum.add(&im.parts[i].sum)
+		all.addRange(&im.parts[i].sum)
 	}
-	if at.sum.digest() != im.digest || slices.ContainsFunc(im.parts, func(p importPart) bool { return p.sum.since != at.sum.since }) {
+	if !all.matches(im.digest) {
 		return ErrMismatch
 	}
+	at := im.at
+	at.sum = all.rowSum
 	err := im.writeIndex()
 	if err == nil {
 		err = im.builder.Finish(at.stored())

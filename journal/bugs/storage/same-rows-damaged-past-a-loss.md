@@ -4,10 +4,10 @@
 
 **When it shows.** Both must hold:
 
-1. Some range of the history is on no node and in no export that a node is given. Whether its loss was accepted makes no difference, by the code.
+1. Some range of the history is on no node and in no export that a node is given. No node has a snapshot from after it, as before its loss is accepted.
 2. At no one position can every row be read from some node. So it is if the same page is bad everywhere, or every manifest is, or a node's replay needs its own bad page to reach the others.
 
-Three real nodes with about 20,000 records were stopped, and one bit was flipped on each, at the same share of the file. Each case is one run. That the wait never ends is from the code and the test below.
+Three real nodes of release 0.4.0 with about 20,000 records were stopped, and one bit was flipped on each, at the same share of the file. Each case is one run. That the wait never ends is from the code and the test below.
 
 | history | the bit is in | result |
 |---|---|---|
@@ -19,9 +19,17 @@ Three real nodes with about 20,000 records were stopped, and one bit was flipped
 **Cause.** Those rows are nowhere any more, and the digest cannot give them back. A node serves only a state that matches the digest, so the sound rows are out of reach too, and writes stop.
 It takes damage on every node twice over, which is past the promise for a minority.
 
-**With a bucket it mends.** A node that has one stores a snapshot there once a loss is accepted. When no peer can give a sound state, it takes that snapshot, and the others take theirs from it.
-`TestStatesDamagedInTheSameRowsPastALossMendFromABucket` shows that on three real nodes, of which one has a bucket.
+**Once the loss is accepted, it mends.** Every node then stores a snapshot apart from its state. When no peer can give a sound state, a node takes its snapshot, and the others take theirs from it.
+Release 0.4.0 did so only with a bucket. A node without one now writes the same objects into its archive (`snapshot.Disk`), and [keeps checking them](disk4-refilled-bucket-lacks-snapshot.md).
+It removes an older snapshot only once the new one has matched the ledger.
 
-**With none it stays open.** To go on without the rows would take a vote that accepts their loss, which is a new feature, and no node is up to count it. The nodes keep the damaged states, and an export that has the range lets them replay.
+A pin would not do, since it shares the store's files. The archive is the place, because a snapshot is of use only with the history after it, and because the state's volume is the one whose loss it must outlast.
+All nodes write theirs at the same moment, and a full disk stops a node. So a node begins only with twice the state's size and 256 MiB free, and is otherwise not ready.
 
-**Test.** `TestStatesDamagedInTheSameRowsAreKept` is expected to fail, as `same-rows-damaged-past-a-loss`.
+**Until then it stays open.** The rows are nowhere. To go on without them would take a vote that accepts their loss, and no node is up to count it. The nodes keep the damaged states, and an export that has the range lets them replay.
+
+**Tests.** `TestStatesDamagedInTheSameRowsPastAnAcceptedLossMendWithNoBucket` damages the same rows on three real nodes, and then removes every state and all snapshots but one. On the old code it failed, since no node stored a snapshot.
+`TestStatesDamagedInTheSameRowsPastALossMendFromABucket` does the first with a bucket, and `TestASnapshotNeverFillsTheDiskAndItsLackIsReported` has a full disk.
+`TestStatesDamagedInTheSameRowsAreKept` has no accepted loss and so no copy of the rows. It is expected to fail, as `same-rows-damaged-past-a-loss`.
+
+**Cost.** After an accepted loss, the archive holds one compressed copy of the state for good.

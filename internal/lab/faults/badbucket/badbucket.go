@@ -67,10 +67,13 @@ func (b *Bucket) Impose(c Condition) {
 }
 
 // Packs returns the keys of the stored packs, oldest first.
-func (b *Bucket) Packs() []string {
+func (b *Bucket) Packs() []string { return b.Keys("packs") }
+
+// Keys returns the keys of the objects in a folder, in order.
+func (b *Bucket) Keys(folder string) []string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.objects)), func(key string) bool { return !strings.HasSuffix(key, pack.Suffix) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.objects)), func(key string) bool { return !strings.Contains(key, "/"+folder+"/") })
 }
 
 // Edit changes a stored object. If change returns nil, the object is lost.
