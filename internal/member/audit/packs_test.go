@@ -122,3 +122,15 @@ func TestPacksWithAFalseCertificateAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPacksThatStopWithinThePeriodGiveNoVerdict(t *testing.T) {
+	p, dir := newPacked("A"), t.TempDir()
+	p.writePacks(dir, 0, 448)
+	reached := must(p.auditPacks(t, dir, Options{})).Time
+	if report, err := p.auditPacks(t, dir, Options{Until: reached}); !errors.Is(err, ErrUnfinished) {
+		t.Errorf("it reports %+v (%v)", report, err)
+	}
+	if _, err := p.auditPacks(t, dir, Options{Until: reached - 1}); err != nil {
+		t.Errorf("a period that ends before the packs do gives %v", err)
+	}
+}

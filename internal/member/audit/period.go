@@ -47,9 +47,13 @@ func (e *Export) auditUntil(ctx context.Context, genesis *governance.Genesis, op
 	return fewer.Audit(ctx, genesis, options)
 }
 
-// until returns the part of the packs that ends at a waypoint soon after a time.
+// until returns the part of the packs that ends at a waypoint soon after a time. Only a later entry shows that none of the period is missing.
 func (e *Export) until(time entry.Time) (*Export, error) {
 	least, err := e.positionAt(time + 1)
+	if err == nil && least == e.Size() {
+		return nil, noVerdict(fmt.Errorf("the packs have no certified entry from after %v, so the period may go on past position %d, where they end: "+
+			"get the later packs, or leave out --until to audit as far as they go", time, least-1))
+	}
 	for end := least; err == nil && end < e.Size(); end += 1 << pack.Standard.PageHeight / 4 {
 		var c *entry.Certificate
 		if c, _, err = e.packs.checked().waypointBefore(end); c == nil || c.Size < least {
