@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -39,14 +40,25 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 		if *path == "" && a.as == "" {
 			return nil, wrongCall("say which ledger you trust with --genesis FILE")
 		}
+		isNamed := cmd.Flags().Changed("as")
+		if err := checkProfile(a.as, isNamed); err != nil {
+			return nil, err
+		}
 		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
 		if err != nil {
 			return nil, unreadableIsWrongCall(err)
 		}
+		if isNamed && *path != "" {
+			if own, err := governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile)); err != nil || own.ID() != genesis.ID() {
+				return nil, wrongCall("--as %s is no profile of the ledger that --genesis names", a.as)
+			}
+		}
 		t := &trusted{Genesis: genesis}
 		if *order != "" {
-			_, t.trust, err = readOrder(*order, genesis, *fingerprint)
-		} else if t.trust, err = installed.Trust(a.as, genesis); *path != "" && errors.Is(err, receipt.ErrOtherLedger) {
+			if _, t.trust, err = readOrder(*order, genesis, *fingerprint); err == nil && isNamed {
+				_, err = installed.Has(a.as, genesis, t.trust) // An earlier order must not hide the profile's.
+			}
+		} else if t.trust, err = installed.Trust(a.as, genesis); *path != "" && !isNamed && errors.Is(err, receipt.ErrOtherLedger) {
 			t.trust, err = installed.Founding(genesis)
 		}
 		if err != nil {
@@ -54,6 +66,17 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 		}
 		return t, nil
 	}
+}
+
+// checkProfile refuses a profile that is not there. It may hold a recovery order, without which void evidence is valid.
+func checkProfile(dir string, isNamed bool) error {
+	if dir == "" && isNamed {
+		return wrongCall("--as is empty")
+	}
+	if _, err := os.Stat(filepath.Join(dir, client.GenesisFile)); dir != "" && err != nil {
+		return wrongCall("%s, which --as or TIDEWATER_AS names, is no profile: %w", dir, err)
+	}
+	return nil
 }
 
 // readOrder reads the recovery order that the user has named by its file and its fingerprint.
