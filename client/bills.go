@@ -26,8 +26,8 @@ func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) 
 	return &Bill{at.Position, bill, !bill.Offer.IsZero() && bill.Offer.HasLapsed(c.network.presentTime(at.Time))}, nil
 }
 
-// CheckBill tells whether a file is a bill's live document, given the receipt of its issue. The bill is
-// returned either way. A file that is not live is void, or else is that of a bill that is accomplished.
+// CheckBill returns the bill as which a file was issued, given the receipt of that issue, and the file's own state. That is
+// the bill's, or void if the number has been issued again. CheckTitle says what they are worth.
 func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Document, issue *receipt.Receipt) (bill *Bill, state trade.BillState, err error) {
 	proved, err := c.verifier.Trust().Verify(issue)
 	if err != nil {
@@ -60,6 +60,9 @@ func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option)
 }
 
 func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
+	if e.Offer.Endorse && a.PossessionOnly {
+		return errorf(WrongCall, trade.RuleMalformed, "an offer either endorses its bill, or passes possession only")
+	}
 	answersSurrender := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
 	lacksParty := answersSurrender || (e.Op == trade.OpTake || e.Op == trade.OpPaid) && e.Holder.IsZero()
 	mayStrand := !a.PossessionOnly && (e.Op == trade.OpTake || e.Op == trade.OpOffer && !e.Offer.Endorse)

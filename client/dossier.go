@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tidewater.example/tidewater/document"
@@ -20,7 +19,8 @@ type DossierParts struct {
 }
 
 // Dossier packs a bill's document with the receipts of its history, and returns what that proves. It does so for a document that
-// is no longer live too, which the finding's state shows. A Ref that has been used gives the dossier as of its first certification.
+// is no longer live too, and the finding's verdict is that for a reader who demands nothing.
+// A Ref that has been used gives the dossier as of its first certification.
 func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Dossier, *dossier.Finding, error) {
 	file, err := document.Parse(parts.Document)
 	if err != nil {
@@ -48,8 +48,8 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, err
 	}
 	d.Lineage = c.Lineage().ForReceipt()
-	finding, err := d.Verify(c.verifier.Trust().Verify, dossier.Freshness{})
-	if err != nil && !errors.Is(err, document.ErrNotLive) {
+	finding, err := d.Verify(c.verifier.Trust().Verify, dossier.Demand{})
+	if finding == nil {
 		return nil, nil, badRow(err)
 	}
 	return d, finding, nil

@@ -22,6 +22,16 @@ func TestAnAgeIsBoundedOnBothSides(t *testing.T) {
 	}
 }
 
+func TestNodesThatARecoveryHasReplacedGiveNoGoodTitle(t *testing.T) {
+	demand := dossier.Demand{Bill: "shipper1/B-1", Freshness: dossier.Freshness{Ref: "nonce"}}
+	certification := trade.Certify(demand.Bill, demand.Ref, trade.Claim{Version: 1, State: trade.Active, Holder: trade.Party{Member: "bank1"}})
+	for endedBy, want := range map[*entry.Order]error{nil: nil, new(entry.Order): dossier.ErrStale} {
+		if _, err := dossier.VerifyCertification(&receipt.Proved{Write: certification, EndedBy: endedBy}, demand); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 // believe takes a receipt's entry for the body of a saved write, so that the fuzzer gets past the signatures.
 func believe(r *receipt.Receipt) (*receipt.Proved, error) {
 	w, err := entry.ParseWrite(r.Entry)
@@ -47,7 +57,7 @@ func FuzzVerify(f *testing.F) {
 			return
 		}
 		d.History, d.Certification = append(d.History, dossier.Proof{Entry: event}), &dossier.Proof{Entry: certification}
-		if _, err := d.Verify(believe, dossier.Freshness{Ref: "nonce"}); err != nil {
+		if _, err := d.Verify(believe, dossier.Demand{Bill: id, Freshness: dossier.Freshness{Ref: "nonce"}}); err != nil {
 			return
 		}
 		file, _ := document.Parse(d.Document)

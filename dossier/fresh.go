@@ -42,3 +42,34 @@ func (f Freshness) Check(p *receipt.Proved) error {
 	}
 	return nil
 }
+
+// ErrNoBill means that a Demand asks for freshness, and does not say of which bill. The sender of the evidence would choose that.
+var ErrNoBill = errors.New("a demand for a fresh certification must name its bill")
+
+// Demand is what a reader asks of a dossier or a certification. Good title takes both a Bill and a Freshness.
+type Demand struct {
+	Bill string // CARRIER/NUMBER
+	Freshness
+}
+
+func (d *Demand) normalize() (err error) {
+	if d.Bill != "" {
+		d.Bill, err = trade.NormalizeID(d.Bill)
+	} else if !d.IsZero() {
+		err = ErrNoBill
+	}
+	return err
+}
+
+// shownBy returns nil if the last entry of some evidence shows a bill's present state.
+func (f Freshness) shownBy(last *receipt.Proved) error {
+	switch {
+	case f.IsZero():
+		return fmt.Errorf("%w, so the bill may have moved on or be void", ErrUnconfirmed)
+	case !Certifies(last):
+		return fmt.Errorf("%w: it has no certification, so ask for one with 'tidewater bill dossier --ref'", ErrStale)
+	case last.EndedBy != nil:
+		return fmt.Errorf("%w: a recovery has replaced the nodes that certified it, so ask for a new certification", ErrStale)
+	}
+	return f.Check(last)
+}

@@ -1,6 +1,7 @@
 package dossier
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,8 +14,10 @@ import (
 // ErrHistory means that a dossier's receipts are true, but are not the unbroken history of its document.
 var ErrHistory = errors.New("the history is not whole")
 
-// Finding is what a dossier proves.
+// Finding is what a dossier, or a lone certification, proves.
 type Finding struct {
+	Judgement
+
 	Ledger   entry.ID          `json:"ledger"`
 	Bill     string            `json:"bill"`
 	Checksum document.Checksum `json:"checksum"`
@@ -40,9 +43,9 @@ type Event struct {
 
 // Verify checks a dossier offline. check verifies one receipt, as a receipt.Trust does.
 //
-// It fails unless the document was live at the finding's time. With document.ErrNotLive and ErrStale, the finding is true all the same.
-func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), fresh Freshness) (*Finding, error) {
-	if err := d.checkForm(); err != nil {
+// It fails unless the verdict is GoodTitle. A finding that comes with an error is true all the same, and has another verdict.
+func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), demand Demand) (*Finding, error) {
+	if err := cmp.Or(demand.normalize(), d.checkForm()); err != nil {
 		return nil, err
 	}
 	var f Finding
@@ -71,13 +74,28 @@ func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), 
 			return nil, fmt.Errorf("%w: %w", ErrHistory, err)
 		}
 	}
-	if f.State.Ended() {
-		return &f, fmt.Errorf("%w: it was issued as bill %s, but at %v it was %v", document.ErrNotLive, f.Bill, f.Time, f.State)
+	return &f, f.judge(last, demand)
+}
+
+// Certifies tells whether an entry is the certification of a bill.
+func Certifies(p *receipt.Proved) bool { return p.Write.Op == trade.OpCertify }
+
+// VerifyCertification is Verify for the lone receipt of a certification, once that is proved. Its finding has no checksum or history.
+func VerifyCertification(p *receipt.Proved, demand Demand) (*Finding, error) {
+	if err := demand.normalize(); err != nil {
+		return nil, err
 	}
-	if !f.Certified && !fresh.IsZero() {
-		return &f, fmt.Errorf("%w: it has no certification, so ask for one with 'tidewater bill dossier --ref'", ErrStale)
+	event, err := trade.ParseEvent(p.Write)
+	if err != nil || !Certifies(p) {
+		return nil, fmt.Errorf("%w: it is no dossier and no certification, but a plain receipt, so ask for the file that 'tidewater bill dossier' writes", ErrStale)
 	}
-	return &f, fresh.Check(last)
+	f := &Finding{Ledger: p.Ledger, Bill: event.Document, Claim: event.Claim, Time: p.Time, Position: p.Position, Certified: true, Ref: event.Ref}
+	return f, f.judge(p, demand)
+}
+
+func (f *Finding) judge(last *receipt.Proved, demand Demand) error {
+	f.Judgement = Moment{Bill: f.Bill, Claim: f.Claim, OfferLapsed: f.Offer.HasLapsed(f.Time), Unfresh: demand.shownBy(last)}.Judge(demand.Bill)
+	return f.Err()
 }
 
 func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -80,21 +83,24 @@ func (a *app) noteCommand(op entry.Op) *cobra.Command {
 
 func (a *app) billShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "show (ID | --file FILE --proof RECEIPT)",
+		Use:   "show [ID] [--file FILE --proof RECEIPT]",
 		Short: "Show who holds a bill, or check that a file is its live document",
-		Long: "Show who holds a bill. With --file and --proof, also check that the file is its live document: the exit\n" +
-			"status is 1 if the file is another document, or is void, accomplished or on paper.",
+		Long: "Show who holds a bill. With --file and --proof, also check that the file gives good title. The exit status is\n" +
+			"then 1 if it is another document or bill, or is surrendered or ended, and 3 if the bill is locked or the read is --stale.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	file := cmd.Flags().String("file", "", "the document that you were sent")
 	proof := cmd.Flags().String("proof", "", "the receipt of its issue")
 	cmd.MarkFlagsRequiredTogether("file", "proof")
 	return a.reading(cmd, func(ctx context.Context, c *client.Client, read client.Read, args []string) error {
-		if (len(args) == 0) == (*file == "") {
-			return wrongCall("give either the bill's ID, or --file and --proof")
+		if len(args) == 0 && *file == "" {
+			return wrongCall("give the bill's ID, or --file and --proof")
+		}
+		if len(args) > 0 && args[0] == "" {
+			return wrongCall("the bill's ID is empty")
 		}
 		if *file != "" {
-			return a.checkBill(ctx, c, read, *file, *proof)
+			return a.checkTitle(ctx, c, read, strings.Join(args, ""), *file, *proof)
 		}
 		bill, err := c.Bill(ctx, read, args[0])
 		if err != nil {
@@ -104,7 +110,7 @@ func (a *app) billShowCommand() *cobra.Command {
 	})
 }
 
-func (a *app) checkBill(ctx context.Context, c *client.Client, read client.Read, path, proofPath string) error {
+func (a *app) checkTitle(ctx context.Context, c *client.Client, read client.Read, id, path, proofPath string) error {
 	file, err := document.ReadToCheck(path)
 	if err != nil {
 		return unreadableIsWrongCall(err)
@@ -113,28 +119,28 @@ func (a *app) checkBill(ctx context.Context, c *client.Client, read client.Read,
 	if err != nil {
 		return err
 	}
-	bill, state, err := c.CheckBill(ctx, read, file, proof)
+	title, err := c.CheckTitle(ctx, read, id, file, proof)
 	if err != nil {
 		return err
 	}
-	live := !state.Ended()
+	bill := title.Bill
 	var result any = struct {
+		dossier.Judgement
 		Live bool `json:"live"`
 		*client.Bill
-	}{live, bill}
-	verdict := fmt.Sprintf("%s is the live document of bill %s.", path, bill.ID)
-	if !live {
-		verdict = fmt.Sprintf("%s was issued as bill %s, but is %v.", path, bill.ID, state)
-		err = fmt.Errorf("the document is %v", state)
+	}{title.Judgement, title.Live(), bill}
+	verdict := fmt.Sprintf("%s is the live document of bill %s%s.", path, bill.ID, onlyIf(title.Lock != "", ", which is "+title.Lock))
+	if title.State != trade.Active {
+		verdict = fmt.Sprintf("%s was issued as bill %s, but is %v.", path, bill.ID, title.State)
 	}
-	if state != bill.State { // the holder of the new document has no claim under this one, so it is kept apart
-		result = map[string]any{"live": false, "position": bill.Position, "id": bill.ID, "state": state, "replaced_by": bill}
+	if title.State != bill.State { // the holder of the new document has no claim under this one, so it is kept apart
+		result = map[string]any{"verdict": title.Verdict, "live": false, "position": bill.Position, "id": bill.ID, "state": title.State, "replaced_by": bill}
 		verdict += " Another document has been issued under its number:"
 	}
-	if printErr := a.print(result, func(w io.Writer) { fmt.Fprintln(w, verdict); writeBill(w, bill) }); printErr != nil {
-		return printErr
-	}
-	return err
+	return cmp.Or(a.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %s\n", headlines[title.Verdict], verdict)
+		writeBill(w, bill)
+	}), titleError(path, title.Judgement))
 }
 
 func writeBill(w io.Writer, b *client.Bill) {

@@ -26,7 +26,8 @@ func (a *app) billDossierCommand() *cobra.Command {
 		Use:   "dossier (--file FILE --proof RECEIPT | --from DOSSIER) --out FILE",
 		Short: "Pack a bill's document, its salt and the receipts of its history into one file, which anyone can verify offline",
 		Long: "Pack a bill's document, its salt and the receipts of its history into one file, which 'tidewater verify' takes.\n" +
-			"Whoever gets the file can read the document. The exit status is 1 if the document is no longer live.",
+			"Whoever gets the file can read the document. The exit status is 1 if the bill is surrendered or has ended.\n" +
+			"A proof that --out holds, and that the new dossier lacks, is kept beside it.",
 		Example: "  tidewater bill dossier --file bill.json --proof issue.json --out dossier.json\n  tidewater bill dossier --from dossier.json --ref NONCE --out dossier.json",
 		Args:    cobra.NoArgs,
 	}
@@ -46,7 +47,7 @@ func (a *app) billDossierCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := f.checkOut(parts); err != nil {
+		if _, err := readReplacedDossier(f.out, parts.Issue.Salt); err != nil {
 			return err
 		}
 		return a.writing(cmd, func(c *client.Client) error {
@@ -56,7 +57,10 @@ func (a *app) billDossierCommand() *cobra.Command {
 			if err != nil {
 				return a.failedWrite(cmd, err, "ref", parts.Ref)
 			}
-			return a.keepDossier(f.out, d, finding)
+			if err := storeDossier(f.out, d, joinThrough(ctx, c)); err != nil {
+				return err
+			}
+			return a.printPacked(f.out, finding)
 		})
 	}
 	return cmd
@@ -79,30 +83,20 @@ func (f *dossierFlags) parts() (parts client.DossierParts, err error) {
 	return parts, err
 }
 
-// checkOut lets a dossier replace only one of the same document, and so of the same salt. Any other may be its holder's only copy of a document and its salt.
-func (f *dossierFlags) checkOut(parts client.DossierParts) error {
-	old, err := readReplaced(f.out, "a dossier", dossier.Parse)
-	if old != nil && string(old.Salt) != string(parts.Issue.Salt) {
-		return wrongCall("%s is the dossier of another document, and would be lost: name another file", f.out)
-	}
-	return err
-}
-
-func (a *app) keepDossier(path string, d *dossier.Dossier, finding *dossier.Finding) error {
-	content, err := d.Marshal()
-	if err != nil {
-		return err
-	}
-	if err := files.Replace(path, content, 0o600); err != nil {
-		return err
-	}
-	result := dossierVerdict{File: path, Valid: !finding.State.Ended(), Finding: finding}
-	if !result.Valid {
-		err = fmt.Errorf("%s is written, but %w: it is %v", path, document.ErrNotLive, finding.State)
+// printPacked gives no verdict of good title, which only a reader's own demand can.
+func (a *app) printPacked(path string, finding *dossier.Finding) (err error) {
+	result := struct {
+		File  string `json:"file"`
+		Error string `json:"error,omitempty"`
+		*dossier.Finding
+	}{File: path, Finding: finding}
+	if finding.Verdict == dossier.NotLive {
+		err = fmt.Errorf("%s is written, but %w", path, finding.Err())
 		result.Error = err.Error()
 	}
 	return cmp.Or(a.print(result, func(w io.Writer) {
-		result.write(w)
+		fmt.Fprintf(w, "As of %v, %s.\n", finding.Time, describeFinding(finding))
+		writeDossier(w, finding)
 		fmt.Fprintf(w, "Wrote %s. Whoever gets it can read the document.\n", path)
 	}), err)
 }

@@ -29,7 +29,6 @@ func (a *app) offerCommands() []*cobra.Command {
 	take := a.event(trade.OpTake, "take ID", "Take a bill that is offered to you; against payment, this binds you until the offer lapses")
 	possessionFlag(offer, "--endorse to pass the title too, or --possession-only")
 	possessionFlag(take, "--possession-only, or decline the offer")
-	offer.MarkFlagsMutuallyExclusive("endorse", "possession-only")
 	return []*cobra.Command{
 		offer.Command, take.Command,
 		a.event(trade.OpDecline, "decline ID", "Turn down a bill that is offered to you").Command,

@@ -209,7 +209,7 @@ func (b *bulkIssue) keepReceipt(done *client.Done) error {
 	r := done.Receipt()
 	err := storeReceipt(path, r)
 	if errors.Is(err, errOtherSalt) {
-		err = storeReceipt(aside(path, r), r)
+		err = storeReceipt(aside(path, r.Position), r)
 	}
 	if err != nil {
 		return savedBut(done.Position, receiptNotWritten, err)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
@@ -129,7 +130,7 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 func (f receiptFile) displace(old, r *receipt.Receipt) error {
 	switch {
 	case old.Position == r.Position && isValidOn(old, r) && !isVoidBeside(old, r):
-		kept, err := storeAside(f.path, r)
+		kept, err := storeAside(f.path, r.Position, r.Marshal())
 		return errors.Join(fmt.Errorf("%w: %s proves another entry at position %d, and stays as it is; the new receipt goes to %s",
 			receipt.ErrFork, f.path, r.Position, kept), err)
 	case len(old.Salt) == 0:
@@ -154,7 +155,7 @@ func isVoidBeside(r, sound *receipt.Receipt) bool {
 }
 
 func (f receiptFile) putAside(old *receipt.Receipt, what string) error {
-	kept, err := storeAside(f.path, old)
+	kept, err := storeAside(f.path, old.Position, old.Marshal())
 	if err == nil {
 		progress("%s held %s. That receipt is kept as %s.", f.path, what, kept)
 	}
@@ -162,20 +163,20 @@ func (f receiptFile) putAside(old *receipt.Receipt, what string) error {
 }
 
 // aside is where a receipt goes if its path is wanted for another.
-func aside(path string, r *receipt.Receipt) string {
-	return fmt.Sprintf("%s.at-%d.json", strings.TrimSuffix(path, ".json"), r.Position)
+func aside(path string, position uint64) string {
+	return fmt.Sprintf("%s.at-%d.json", strings.TrimSuffix(path, ".json"), position)
 }
 
-// storeAside stores a receipt beside a path whose lock is held, and replaces no other file.
-func storeAside(path string, r *receipt.Receipt) (string, error) {
-	name, content := aside(path, r), r.Marshal()
+// storeAside stores a receipt or a dossier beside a path whose lock is held, and replaces no other file.
+func storeAside(path string, position uint64, content []byte) (string, error) {
+	name := aside(path, position)
 	for number := 2; ; number++ {
-		held, err := files.ReadAtMost(name, receipt.MaxFileSize)
+		held, err := files.ReadAtMost(name, dossier.MaxFileSize)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(held, content) {
 			return name, files.Replace(name, content, 0o600)
 		} else if err != nil {
 			return name, err
 		}
-		name = fmt.Sprintf("%s-%d.json", strings.TrimSuffix(aside(path, r), ".json"), number)
+		name = fmt.Sprintf("%s-%d.json", strings.TrimSuffix(aside(path, position), ".json"), number)
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -27,9 +28,13 @@ type verification struct {
 	export   *audit.Export
 	document *document.Document
 	salt     []byte // for the document, in place of the receipt's own
-	fresh    dossier.Freshness
-	bill     string // only a dossier of this bill will do
+	demand   dossier.Demand
+	inFolder bool // a certification is then only an entry, like any other
 }
+
+var errNoBill = wrongCall("%w: add --bill, since the sender chooses the file", dossier.ErrNoBill)
+
+func (v *verification) lacksBill() bool { return v.demand.Bill == "" && !v.demand.IsZero() }
 
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -41,9 +46,9 @@ A valid receipt proves that its entry is in the ledger. It says nothing of later
 With --anchor, a receipt that is older than the anchor needs --proof or --ledger, or a fresh copy
 from 'tidewater receipt'.
 
-A valid dossier, from 'tidewater bill dossier', proves that its document was a live bill, and who
-held it when. To know that it still is, demand a fresh certification with --ref or --max-age.
-The sender chooses the file, so a script that goes by the exit status must also give --bill.`,
+A dossier, or the receipt of 'bill certify', exits 0 only for good title: it is of the bill that
+--bill names, that is live and free, and a certification that meets --ref or --max-age shows so.
+It exits 3 if it is true but not shown to be up to date, or if the bill is locked, and otherwise 1.`,
 		Example: "  tidewater verify r.json --genesis net/genesis.json --file bill.json\n  tidewater verify dossier.json --genesis net/genesis.json --bill shipper1/B-1 --ref NONCE",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -53,10 +58,10 @@ The sender chooses the file, so a script that goes by the exit status must also 
 	anchor := flags.String("anchor", "", "a checkpoint that you have pinned: an anchor or receipt `file`")
 	proof := flags.String("proof", "", "the `file` from 'tidewater consistency' that joins the receipt to the anchor")
 	ledger := flags.String("ledger", "", "check that the export in this `folder` holds the receipt, and the anchor")
-	bill := flags.String("bill", "", "demand a dossier of the bill with this `id`, and refuse any other dossier or receipt")
+	bill := flags.String("bill", "", "demand a dossier or certification of the bill with this `id`")
 	ref := flags.String("ref", "", "demand a certification under this reference, a `nonce` that you have made up for this one check")
 	maxAge := flags.Duration("max-age", 0, "demand that the entry, or a dossier's certification, is no older than this by your clock")
-	extract := flags.String("extract", "", "write a valid dossier's document to this new `file`")
+	extract := flags.String("extract", "", "write a live dossier's document to this new `file`")
 	cmd.MarkFlagsMutuallyExclusive("proof", "ledger")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		info, err := os.Stat(args[0])
@@ -69,6 +74,8 @@ The sender chooses the file, so a script that goes by the exit status must also 
 			return wrongCall("--salt-from needs --file")
 		case info.IsDir() && *file+*proof+*bill != "":
 			return wrongCall("--file, --proof and --bill go with one file, not a folder")
+		case *ref != "" && *bill == "":
+			return errNoBill
 		case flags.Changed("max-age") && *maxAge <= 0:
 			return wrongCall("--max-age must be above 0, such as 5m")
 		}
@@ -84,7 +91,7 @@ The sender chooses the file, so a script that goes by the exit status must also 
 			return err
 		}
 		if *bill != "" {
-			if v.bill, err = trade.NormalizeID(*bill); err != nil {
+			if v.demand.Bill, err = trade.NormalizeID(*bill); err != nil {
 				return wrongCall("--bill: %w", err)
 			}
 		}
@@ -100,8 +107,8 @@ The sender chooses the file, so a script that goes by the exit status must also 
 				return wrongCall("%s holds no salt: use the receipt that the bill's issuer got", *saltFrom)
 			}
 		}
-		v.fresh = dossier.Freshness{Ref: *ref, MaxAge: *maxAge, Now: entry.TimeOf(time.Now())}
-		if info.IsDir() && *extract == "" {
+		v.demand.Freshness = dossier.Freshness{Ref: *ref, MaxAge: *maxAge, Now: entry.TimeOf(time.Now())}
+		if v.inFolder = info.IsDir(); v.inFolder && *extract == "" {
 			return a.verifyFolder(cmd, v, args[0])
 		}
 		return a.verifyFile(v, args[0], *extract)
@@ -113,7 +120,7 @@ The sender chooses the file, so a script that goes by the exit status must also 
 func (a *app) verifyFile(v *verification, path, extract string) error {
 	var r *receipt.Receipt
 	content, err := files.ReadAtMost(path, dossier.MaxFileSize)
-	v.fresh.Now = entry.TimeOf(time.Now()) // a pipe may have been slow
+	v.demand.Now = entry.TimeOf(time.Now()) // a pipe may have been slow
 	switch err = unreadableIsWrongCall(err); {
 	case exitStatus(err) == exitWrongCall:
 		return err
@@ -123,8 +130,6 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	default:
 		if r, err = receipt.Parse(content); err != nil {
 			err = fmt.Errorf("%s: %w", path, err)
-		} else if v.bill != "" {
-			err = fmt.Errorf("%s is no dossier of bill %s, but a lone receipt: ask for the file that 'tidewater bill dossier' writes", path, v.bill)
 		} else if extract != "" {
 			return wrongCall("%s is a receipt, and only a dossier holds a document to --extract", path)
 		}
@@ -132,6 +137,9 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	result := v.verdict(path, r, err)
 	if result.unjudged != nil {
 		return result.unjudged
+	}
+	if result.title != nil {
+		return cmp.Or(a.print(result, result.write), titleError(path, result.Judgement))
 	}
 	if !result.Valid {
 		return a.invalid(result, errors.New(result.Error))
@@ -194,6 +202,17 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	return proved, err
 }
 
+// holdToDemand returns a finding if the receipt is judged as evidence of a title.
+func (v *verification) holdToDemand(p *receipt.Proved) (*dossier.Finding, error) {
+	switch certifies := dossier.Certifies(p); {
+	case certifies && v.lacksBill():
+		return nil, errNoBill
+	case certifies && !v.inFolder, v.demand.Bill != "":
+		return dossier.VerifyCertification(p, v.demand)
+	}
+	return nil, v.demand.Check(p)
+}
+
 func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) verdict {
 	if isUnread(readErr) {
 		return verdict{File: path, Error: readErr.Error(), unjudged: readErr}
@@ -212,10 +231,17 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 			err = fmt.Errorf("%w: name that with --salt-from", err)
 		}
 	}
+	var title *dossier.Finding
 	if err == nil {
-		err = v.fresh.Check(proved)
+		title, err = v.holdToDemand(proved)
 	}
 	switch {
+	case title != nil:
+		result := verdict{File: path, Valid: err == nil, Judgement: title.Judgement, provedFacts: v.facts(proved, matched), title: title}
+		if err != nil {
+			result.Error = titleError(path, title.Judgement).Error()
+		}
+		return result
 	case err == nil:
 		return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
 	case exitStatus(err) == exitRefused:

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
@@ -17,12 +18,14 @@ const insideRequest = "  \tThat is the transport document inside this issuance r
 
 // verdict is what verify says of one receipt.
 type verdict struct {
-	File  string `json:"file"`
-	Valid bool   `json:"valid"`
-	Void  bool   `json:"void,omitempty"` // it is signed, but a recovery has given its entry up
-	Error string `json:"error,omitempty"`
+	File              string `json:"file"`
+	Valid             bool   `json:"valid"`
+	Void              bool   `json:"void,omitempty"` // it is signed, but a recovery has given its entry up
+	Error             string `json:"error,omitempty"`
+	dossier.Judgement        // of a certification
 	*provedFacts
 
+	title    *dossier.Finding
 	unjudged error // why there is no verdict
 }
 
@@ -43,6 +46,8 @@ type provedFacts struct {
 	Anchored bool               `json:"anchored"`
 	InExport bool               `json:"in_export,omitempty"`
 
+	Unsettled bool `json:"unsettled,omitempty"` // nothing at hand shows whether a recovery has kept the entry
+
 	For   string       `json:"for,omitempty"`       // the member that has left, in whose name Member wrote
 	Claim *trade.Claim `json:"certified,omitempty"` // what the bill was at that position
 
@@ -56,6 +61,7 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
 		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil && !p.KeptByOrder,
 	}
+	f.Unsettled = p.Standing == receipt.CannotTell && v.export == nil && (v.anchor == nil || v.anchor.Certificate.Size < f.Size)
 	if event, err := trade.ParseEvent(p.Write); err == nil {
 		if f.For = event.For; event.Op == trade.OpCertify {
 			f.Claim = &event.Claim
@@ -92,7 +98,11 @@ func describeProved(p *receipt.Proved) string {
 }
 
 func (v verdict) write(w io.Writer) {
-	fmt.Fprintf(w, "Valid: %s\n", v.Event)
+	if v.title != nil {
+		writeHeadline(w, v.title)
+	} else {
+		fmt.Fprintf(w, "Valid: %s\n", v.Event)
+	}
 	if v.Member != "" {
 		key := "a key that an earlier entry of its batch names" + onlyIf(!v.InExport, "; --ledger finds it")
 		if v.Key != nil {
@@ -123,12 +133,14 @@ func (v verdict) write(w io.Writer) {
 	if v.Anchored {
 		fmt.Fprintf(w, "  anchor\t%s\n", v.anchorRelation)
 	}
-	if v.Claim != nil && v.Claim.Version == 0 {
-		fmt.Fprintf(w, "This proves that there was no bill %s at %v.\n", v.Document, v.Time)
-	} else if v.Claim != nil {
-		fmt.Fprintf(w, "This proves that at %v bill %s was %v, and held by %v.\n", v.Time, v.Document, v.Claim.State, v.Claim.Holder)
+	if v.Unsettled {
+		fmt.Fprintln(w, "A recovery has replaced these nodes, and its order does not show that this entry was kept. Only --ledger, or a later --anchor, settles that.")
 	}
-	if v.Member != "" {
+	if v.title != nil {
+		if writeCautions(w, v.title); v.Valid && v.Checksum == nil {
+			fmt.Fprintln(w, "A certification is of a bill's number. To know that a file is its document, add --file and --salt-from.")
+		}
+	} else if v.Member != "" {
 		fmt.Fprintln(w, "A receipt proves a past event, not who holds a bill today. For that, ask with 'tidewater bill show'.")
 	}
 	if !v.Anchored {

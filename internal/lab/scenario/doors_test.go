@@ -231,6 +231,7 @@ func (d *desk) gateway(member string) func(path, key string, body map[string]any
 		defer response.Body.Close()
 		var got struct {
 			Result, Detail string
+			Verdict, Lock  string
 			Position       uint64
 			Void           bool
 		}

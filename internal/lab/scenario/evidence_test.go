@@ -144,7 +144,7 @@ func TestWhatIsTypedOrLeftLyingIsNotMisread(t *testing.T) {
 		bank1 0 verify receipts => 1 of 1 receipts are valid
 		bank1 0 bill certify shipper1/._HBL:1 --receipt cert.json
 		bank1 2 verify cert.json --file bill.txt => is a true receipt; --salt-from
-		bank1 0 verify cert.json --file bill.txt --salt-from receipts/._HBL%3A1.json => document; matches; held by bank1
+		bank1 0 verify cert.json --bill shipper1/._HBL:1 --max-age 1h --file bill.txt --salt-from receipts/._HBL%3A1.json => document; matches; held by bank1
 		bank1 1 verify cert.json --file other.txt --salt-from receipts/._HBL%3A1.json
 		bank1 2 verify cert.json --file bill.txt --salt-from cert.json => holds no salt
 		bank1 0 bill certify shipper1/none --receipt none.json

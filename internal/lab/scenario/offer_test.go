@@ -42,6 +42,7 @@ func TestNeitherSideLeavesATitleBehindUnasked(t *testing.T) {
 		shipper1 0 bill issue --file samples/bill.json --holder bank1 --endorsee bank1
 		bank1 2 bill offer shipper1/TWL-2027-000117 --to bank2 --against-payment => without the title; --endorse
 		bank1 2 bill offer shipper1/TWL-2027-000117 --to bank2 --version 1 => without the title
+		bank1 2 bill offer shipper1/TWL-2027-000117 --to bank2 --possession-only --endorse => either endorses
 		bank1 0 bill offer shipper1/TWL-2027-000117 --to bank2 --possession-only
 		bank1 0 bill offer shipper1/TWL-2027-000117 --to bank2 --version 1 => Already saved
 		bank2 2 bill take shipper1/TWL-2027-000117 => without the title; decline
@@ -55,4 +56,12 @@ func TestNeitherSideLeavesATitleBehindUnasked(t *testing.T) {
 	_, err := holder.Endorse(t.Context(), "shipper1/TWL-2027-000117", trade.Endorsement{})
 	d.equal("an endorsement that names nobody", client.ResultOf(err), client.Refused)
 	must(holder.Endorse(t.Context(), "shipper1/TWL-2027-000117", trade.Endorsement{}, client.InBlank()))
+}
+
+func TestAStaleReadGivesNoGoodTitle(t *testing.T) {
+	t.Parallel()
+	newDesk(t).script(`
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank --receipt issue.json
+		bank3 0 bill show --file samples/bill.json --proof issue.json => Good title
+		bank3 3 bill show --file samples/bill.json --proof issue.json --stale => a stale one`)
 }

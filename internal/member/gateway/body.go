@@ -132,8 +132,8 @@ func decodeLarge(body []byte, in any) error {
 	if err := decodeBody(append(rest, body[from:]...), in); err != nil {
 		return err
 	}
-	if check, ok := in.(*BillCheck); ok {
-		check.Receipt.Value = receipt.Value
+	if check, ok := in.(interface{ setReceipt(jsontext.Value) }); ok {
+		check.setReceipt(receipt.Value)
 	}
 	f, _ := reflect.ValueOf(in).Elem().FieldByName("File").Interface().(*File)
 	if f == nil {

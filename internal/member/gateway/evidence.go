@@ -12,7 +12,7 @@ import (
 // evidenceRoutes tie a document to the ledger. None writes.
 func evidenceRoutes() []*route {
 	return []*route{
-		post(readScope, "/v1/bills/check", "checkBill", "Is this file a bill's live document, and who holds it?", (*call).checkBill),
+		post(readScope, "/v1/bills/check", "checkBill", "Does this file give good title to a bill, and who holds it?", (*call).checkBill),
 		post(readScope, "/v1/bills/dossier", "packDossier", "Pack a bill's document with its salt and the receipts of its history.", (*call).packDossier).on(pageLane),
 		post(writeScope, "/v1/proofs/salted", "getSaltedReceipt", "Fetch the receipt of your member's write again, with the salt of its file.", (*call).saltedReceipt).on(receiptLane).dryly(),
 	}
@@ -26,6 +26,8 @@ type BillCheck struct {
 
 // receiptText is a receipt that only package receipt may parse.
 type receiptText struct{ jsontext.Value }
+
+func (b *BillCheck) setReceipt(text jsontext.Value) { b.Receipt.Value = text }
 
 // open returns the document and the receipt of its issue. Nothing else in a dossier is used, since the ledger has the history.
 func (b *BillCheck) open() (*File, *receipt.Receipt, error) {
@@ -49,24 +51,38 @@ func (b *BillCheck) open() (*File, *receipt.Receipt, error) {
 	return &File{Base64: d.Document}, d.Receipt(d.History[0]), nil
 }
 
-// CheckedBill says what a document is worth now.
-type CheckedBill struct {
-	Live  bool            `json:"live" doc:"The file is the bill's present document, and the bill is not void, accomplished or on paper."`
-	State trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
-	Bill  *client.Bill    `json:"bill"`
+// TitleCheck asks about a document.
+type TitleCheck struct {
+	BillCheck
+	ID string `json:"id,omitempty" doc:"The bill that you ask about: CARRIER/NUMBER. A dossier needs it, since its sender has chosen what is inside."`
 }
 
-func (c *call) checkBill(in *BillCheck) (*CheckedBill, error) {
+// CheckedBill says what a document is worth now.
+type CheckedBill struct {
+	Verdict string          `json:"verdict" enum:"good-title,locked,not-live,other-bill" doc:"Release money or goods only on good-title: the bill is the one asked about, and is live and free."`
+	Lock    string          `json:"lock,omitempty" enum:"pledged,presented,offered,taken" doc:"Why the bill is not free."`
+	Live    bool            `json:"live" doc:"The verdict is good-title or locked."`
+	State   trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
+	Bill    *client.Bill    `json:"bill"`
+}
+
+func (c *call) checkBill(in *TitleCheck) (*CheckedBill, error) {
 	given, issue, err := in.open()
 	if err != nil {
 		return nil, err
+	}
+	if in.ID == "" && in.Receipt.Value == nil {
+		return nil, malformed(`"id" is missing. Say which bill you ask about, since a dossier may be of any`)
 	}
 	file, err := given.parse()
 	if err != nil {
 		return nil, err
 	}
-	bill, state, err := c.Client.CheckBill(c.ctx, client.Read{}, file, issue)
-	return &CheckedBill{Live: !state.Ended(), State: state, Bill: bill}, err
+	title, err := c.Client.CheckTitle(c.ctx, client.Read{}, in.ID, file, issue)
+	if err != nil {
+		return nil, err
+	}
+	return &CheckedBill{Verdict: string(title.Verdict), Lock: title.Lock, Live: title.Live(), State: title.State, Bill: title.Bill}, nil
 }
 
 func (c *call) packDossier(in *BillCheck) (*dossier.Dossier, error) {

@@ -113,7 +113,8 @@ func (w *world) stepsAndEvidence(t *testing.T) {
 	holder.send(t, "/v1/proofs/salted", object{"position": issue["position"], "file": file("steps")}).is(t, 422, "refused", "wrong-document", "salt secret")
 	packed := holder.ok(t, "/v1/bills/dossier", object{"file": file("steps"), "receipt": salted})
 	again := object{"file": file(jsonText(packed))}
-	expect(t, w.as("bank2").ok(t, "/v1/bills/check", again), object{"live": true})
+	holder.send(t, "/v1/bills/check", again).is(t, 400, "refused", "malformed", `"id" is missing`)
+	expect(t, w.as("bank2").ok(t, "/v1/bills/check", object{"id": id, "file": again["file"]}), object{"live": true, "verdict": "locked", "lock": "offered"})
 	if events := len(w.as("bank2").ok(t, "/v1/bills/dossier", again)["history"].([]any)); events != 2 {
 		t.Errorf("the dossier has %d events, want the issue and the offer", events)
 	}

@@ -25,11 +25,13 @@ export function checkDocument(id: string): void {
   const dialog = new Dialog(`Check a document: ${id}`);
   const fields = [file("The dossier, or the document", { required: true }), receiptFile("The receipt of its issue", { hint: "A dossier needs none." })];
   void dialog.ask(fields, "Check", async (parts, back) => {
-    const { live, state, bill } = await post<CheckedBill>("bills/check", parts);
+    const { verdict, lock, live, state, bill } = await post<CheckedBill>("bills/check", { ...parts, id });
     const again = [dialog.closer("Close"), button("Back", "", back)];
-    if (bill.id !== id) return dialog.show(notice("bad", "This is not the document of this bill."), h("p", "", "It belongs to ", documentLink("bill", bill.id)), h("div", "row", again));
+    if (verdict === "other-bill") return dialog.show(notice("bad", "This is not the document of this bill."), h("p", "", "It belongs to ", documentLink("bill", bill.id)), h("div", "row", again));
     dialog.show(
-      live ? notice("good", "This is the bill's live document.") : notice("bad", "This document is no longer live.", `It is ${stateName(state).toLowerCase()}.`),
+      verdict === "good-title" && notice("good", "This is the bill's live document."),
+      verdict === "locked" && notice("warn", "The bill is not free.", `This is its live document, but it is ${lock === "taken" ? "sold, and awaits payment" : lock}.`),
+      verdict === "not-live" && notice("bad", "This document is no longer live.", `It is ${stateName(state).toLowerCase()}.`),
       live && facts({ State: stateBadge(state), ...billFacts(bill, bill.offer_lapsed) }),
       h("div", "row", again, dossierButton(id, parts)),
     );

@@ -91,7 +91,7 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
   await picture(page, "issue-saved");
   verify(receipt, "--file", sample("bill.json"));
   const dossier = await save(page, "Download the dossier", network.dir);
-  assert.equal(verify(dossier).holder, "shipper2:<b>x</b>");
+  assert.throws(() => verify(dossier), { status: 3, stdout: /"verdict":"unconfirmed".*"holder":"shipper2:.*x/ });
 
   await follow(page, "Open the bill");
   await press(page, "With its salt…");
@@ -107,6 +107,16 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
     await sees(reader, verdict);
     await picture(reader, "check");
     await offers(reader);
+  }
+
+  const reader = await signIn(seller, undefined, at("bill", "shipper1/TWL-2027-000117"));
+  for (const [steps, verdict] of [[["offer --to bank1"], "The bill is not free."], [["retract", "surrender"], "This document is no longer live."]] as const) {
+    for (const step of steps) network.as("shipper2", "bill", ...step.split(" "), "shipper1/TWL-2027-000117");
+    await reader.reload();
+    await press(reader, "Check a document");
+    await fillIn(reader, { "The dossier": dossier });
+    await sees(reader, verdict);
+    assert.equal(await reader.locator("dialog .notice.good").count(), 0);
   }
 });
 

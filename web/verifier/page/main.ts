@@ -2,10 +2,12 @@
 
 import { checkFresh } from "../src/fresh.js";
 import { type Inputs, Invalid, isDossier, readGenesis, verify, verifyDossier } from "../src/index.js";
+import { judgeCertification } from "../src/title.js";
 import { dossierSections } from "./dossier.js";
 import { element } from "./element.js";
-import { ledgerSection, provedSections, validVerdict, verdict } from "./report.js";
+import { ledgerSection, provedSections, ruled, validVerdict, verdict } from "./report.js";
 import { Slot, Unreadable } from "./slot.js";
+import { judged } from "./title.js";
 
 const result = document.getElementById("result")!;
 
@@ -30,6 +32,11 @@ const fingerprint = textField(
   "fingerprint",
   "The order's fingerprint",
   "Get it from a member that you trust, and not from the receipt's sender.",
+);
+const billId = textField(
+  "bill",
+  "The bill that you ask about",
+  "As carrier/number. Good title needs it, and one of the next two.",
 );
 const reference = textField(
   "ref",
@@ -84,12 +91,13 @@ async function judge(run: number): Promise<HTMLElement[]> {
       ledgerSection(genesis),
     ];
   }
+  const bill = billId.value.trim() || undefined;
   const ref = reference.value.trim() || undefined;
   const maxAge = minutes.value.trim() ? Number(minutes.value) * 60_000 : undefined;
-  if (maxAge !== undefined && !(maxAge > 0)) {
+  if (maxAge !== undefined && !(maxAge > 0 && Number.isFinite(maxAge))) {
     return [verdict("undecided", "No verdict", "The greatest age must be a number above 0, such as 5.")];
   }
-  const inputs = { ledger: genesis.ledger, receipt, document, anchor, proof, order, ref, maxAge };
+  const inputs = { ledger: genesis.ledger, receipt, document, anchor, proof, order, bill, ref, maxAge };
   return [...(isDossier(receipt) ? judgeDossier : judgeReceipt)(inputs), ledgerSection(genesis)];
 }
 
@@ -97,9 +105,9 @@ function judgeDossier({ receipt, proof, ...inputs }: Inputs): HTMLElement[] {
   if (proof)
     return [verdict("undecided", "No verdict", "A dossier has many checkpoints, so remove the consistency proof.")];
   try {
-    const finding = verifyDossier({ ...inputs, dossier: receipt });
+    const [headline, finding] = judged(() => verifyDossier({ ...inputs, dossier: receipt }));
     checkAge = () => checkFresh(finding.last.entry, inputs);
-    return dossierSections(finding);
+    return [headline, ...dossierSections(finding)];
   } catch (error) {
     const isOld = error instanceof Invalid && error.reason === "needs-proof";
     return [
@@ -113,26 +121,31 @@ function judgeDossier({ receipt, proof, ...inputs }: Inputs): HTMLElement[] {
 function judgeReceipt(inputs: Inputs): HTMLElement[] {
   const isProofUnused = inputs.proof && !inputs.anchor;
   if (isProofUnused) inputs = { ...inputs, proof: undefined };
+  const undemanding = { ...inputs, bill: undefined, ref: undefined, maxAge: undefined };
   try {
-    const proved = verify(inputs);
-    checkAge = () => checkFresh(proved.entry, inputs);
+    const proved = verify(undemanding);
     const lacksAnchor = () =>
       verdict(
         "undecided",
         "The receipt is valid, but the consistency proof was not checked",
         "Such a proof joins a receipt to an anchor. Add the anchor, or remove the proof.",
       );
-    return [isProofUnused ? lacksAnchor() : validVerdict(proved), ...provedSections(proved)];
+    const certifies = proved.entry.kind === "write" && proved.entry.certified;
+    const headline = certifies ? judged(() => judgeCertification(proved, inputs))[0] : validVerdict(verify(inputs));
+    checkAge = () => checkFresh(proved.entry, inputs);
+    return [isProofUnused ? lacksAnchor() : headline, ...provedSections(proved)];
   } catch (error) {
     const isTrue = error instanceof Invalid && error.reason === "not-compared";
-    return [rejection(error), ...(isTrue ? provedSections(verify({ ...inputs, document: undefined })) : [])];
+    return [rejection(error), ...(isTrue ? provedSections(verify({ ...undemanding, document: undefined })) : [])];
   }
 }
 
 /** A fault in the genesis, the anchor, the order or the proof says nothing against the receipt. */
 function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
   if (reason === "document") return ["invalid", "The document does not match"];
-  if (reason === "not-live") return ["invalid", "Not valid: the document is no longer live"];
+  if (reason === "not-live") return ["invalid", "Not valid: the bill is not live"];
+  if (reason === "other-bill") return ["invalid", "Not valid: another bill"];
+  if (reason === "needs-bill") return ["undecided", "No verdict"];
   if (reason === "stale") return ["invalid", "Not valid: not fresh"];
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
   if (reason === "void" && subject === "the receipt") return ["invalid", "Void"];
@@ -148,9 +161,7 @@ function rejection(error: unknown): HTMLElement {
     return verdict("undecided", "No verdict", `The files could not be checked. Choose them again. (${String(error)})`);
   }
   const sentence = `${error.message.charAt(0).toUpperCase()}${error.message.slice(1)}.`;
-  const section = verdict(...headline(error), sentence);
-  section.append(element("small", "", `Rule: ${error.reason}`));
-  return section;
+  return ruled(verdict(...headline(error), sentence), error.reason);
 }
 
 // A file dropped beside the slots would otherwise replace the page, and the files already chosen would be lost.

@@ -3,25 +3,34 @@
 import { hex } from "@scure/base";
 import { timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
-import { hasEnded } from "../src/payload.js";
 import { element } from "./element.js";
 
 /** One line of a table. */
 export type Row = [name: string, value: string];
 
 /** The headline of the result. */
-export function verdict(tone: "busy" | "waiting" | "valid" | "invalid" | "undecided", title: string, detail: string) {
+export function verdict(
+  tone: "busy" | "waiting" | "valid" | "limited" | "invalid" | "undecided",
+  title: string,
+  detail: string,
+) {
   return element("section", `verdict ${tone}`, element("h2", "", title), element("p", "", detail));
 }
 
-/** The headline for a valid receipt. A true certification of a spent bill must not pass for a claim to the goods. */
-export function validVerdict({ documentMatched, position, entry }: Proved): HTMLElement {
-  if (entry.kind === "write" && entry.certified && (!entry.claim || hasEnded(entry.claim.state))) {
-    const detail = `It certifies that bill ${entry.document} ${entry.certified}.`;
-    return verdict("undecided", "Valid receipt, but of no live bill", detail);
-  }
+/** Adds to a headline the name of the rule behind it. */
+export function ruled(headline: HTMLElement, reason: string): HTMLElement {
+  headline.append(element("small", "", `Rule: ${reason}`));
+  return headline;
+}
+
+/** The headline for a valid receipt that is no certification. */
+export function validVerdict({ documentMatched, position }: Proved): HTMLElement {
   const title = documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
-  return verdict("valid", title, `This entry is committed at position ${position} of the ledger below.`);
+  return verdict(
+    "valid",
+    title,
+    `This entry is committed at position ${position} of the ledger below. That proves a past event, and no title to a bill.`,
+  );
 }
 
 /** What a valid receipt proves, who signed, and what is left open. */

@@ -11,6 +11,7 @@ export type { Entry, Write } from "./entry.js";
 export type { Freshness } from "./fresh.js";
 export { readGenesis, type Founder, type Genesis } from "./genesis.js";
 export { Invalid, type Reason } from "./invalid.js";
-export type { Fact } from "./payload.js";
+export type { Claim, Fact } from "./payload.js";
 export { verify, type Inputs, type Proved } from "./receipt.js";
 export { isDossier, maxAnchorBytes, maxDossierBytes, maxFileBytes } from "./shape.js";
+export { Limited, type Demand, type Title } from "./title.js";

@@ -19,7 +19,11 @@ export type Reason =
   | "document"
   | "history"
   | "not-live"
-  | "stale";
+  | "stale"
+  | "other-bill"
+  | "unconfirmed"
+  | "locked"
+  | "needs-bill";
 
 /** A rejection. Its message may quote the input, so show it only as text. */
 export class Invalid extends Error {

@@ -10,6 +10,18 @@ export interface Fact {
   value: string;
 }
 
+/** A bill's state at one version. */
+export interface Claim {
+  version: number;
+  state: string;
+  holder: string;
+  /** The party to which the goods are due. It is empty if the bill is blank. */
+  endorsee: string;
+  pledged: boolean;
+  presented: boolean;
+  offer?: { until: number; taken: boolean };
+}
+
 /** What a write's payload says. */
 export interface Payload {
   /** Such as "bill issue", or "op 0x70" for one that this verifier doesn't know. */
@@ -24,7 +36,9 @@ export interface Payload {
   /** What a certify event proves of its bill at that moment, such as "was active, and held by bank1". */
   certified?: string;
   /** The same in parts, if the bill had been issued. */
-  claim?: { version: number; state: string; holder: string };
+  claim?: Claim;
+  /** The terms of an offer, and how many milliseconds it lasts. */
+  offer?: { to: string; endorses: boolean; lasts: number };
   /** The bills that an event of a drawing changes, each with the version that it builds on. */
   bills?: { id: string; version: number }[];
 }
@@ -121,15 +135,17 @@ const billIssue: Field = (reader, into) => {
   party(isStraight ? "consignee" : "endorsee", "(blank)")(reader, into);
 };
 
-function readOfferTerms(reader: Reader): string {
+function readOfferTerms(reader: Reader) {
   const [to, flags] = [readParty(reader), reader.integer(3)];
   demand(to, "malformed", "it names no recipient");
-  return `${to}${flags & 1 ? ", with the title" : ""}${flags & 2 ? ", against payment" : ""}`;
+  const text = `${to}${flags & 1 ? ", with the title" : ""}${flags & 2 ? ", against payment" : ""}`;
+  return { to, endorses: (flags & 1) > 0, text };
 }
 
-function readOffer(reader: Reader): string {
+function readOffer(reader: Reader) {
   const [terms, until, flags] = [readOfferTerms(reader), new Date(reader.integer(lastMomentOf9999)), reader.integer(7)];
-  return `${terms}, until ${until.toJSON()}${flags & 1 ? " (taken)" : ""}`;
+  const taken = (flags & 1) > 0;
+  return { until: until.getTime(), taken, text: `${terms.text}, until ${until.toJSON()}${taken ? " (taken)" : ""}` };
 }
 
 const taking: Field = (reader, into) => {
@@ -139,11 +155,16 @@ const taking: Field = (reader, into) => {
   );
 };
 
-const lapse = fact("lapses after", (reader) => {
-  const milliseconds = reader.integer(90 * 86_400_000);
-  demand(milliseconds > 0, "malformed", "the offer lasts no time");
-  return milliseconds % 3_600_000 === 0 ? `${milliseconds / 3_600_000} h` : `${milliseconds / 1000} s`;
-});
+const offering: Field = (reader, into) => {
+  const [{ to, endorses, text }, lasts] = [readOfferTerms(reader), reader.integer(90 * 86_400_000)];
+  demand(lasts > 0, "malformed", "the offer lasts no time");
+  into.offer = { to, endorses, lasts };
+  into.facts.push({ name: "offered to", value: text });
+  into.facts.push({
+    name: "lapses after",
+    value: lasts % 3_600_000 === 0 ? `${lasts / 3_600_000} h` : `${lasts / 1000} s`,
+  });
+};
 
 const states = [
   "",
@@ -168,10 +189,18 @@ const claim: Field = (reader, into) => {
   demand(state && heldBy, "malformed", "it names no state or no holder");
   const credit = textThat((text) => text === "" || isId(text), reader, 200);
   const lock = credit && `drawing ${textThat(isNumber, reader, 100)} of credit ${credit}`;
-  const offer = flags & 8 ? readOffer(reader) : "";
+  const offer = flags & 8 ? readOffer(reader) : undefined;
   commitment(reader, into); // the bill's, whose salt is in the receipt of its issue
   into.certified = `was ${state}, and held by ${heldBy}`;
-  into.claim = { version: Number(version), state, holder: heldBy };
+  into.claim = {
+    version: Number(version),
+    state,
+    holder: heldBy,
+    endorsee,
+    pledged: (flags & 4) > 0,
+    presented: credit !== "",
+    offer,
+  };
   const facts = {
     "bill's version": `${version}`,
     kind: flags & 1 ? "straight" : "to order",
@@ -179,7 +208,7 @@ const claim: Field = (reader, into) => {
     endorsement: flags & 2 ? "named" : "",
     pledged: flags & 4 ? "yes" : "",
     "locked by": lock,
-    "offered to": offer,
+    "offered to": offer?.text,
   };
   for (const [name, value] of Object.entries(facts)) if (value) into.facts.push({ name, value });
 };
@@ -209,7 +238,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x08: ["bill reject", surrenderer],
   0x09: ["bill note", commitment],
   0x0a: ["bill certify", claim],
-  0x0b: ["bill offer", fact("offered to", readOfferTerms), lapse],
+  0x0b: ["bill offer", offering],
   0x0c: ["bill take", taking],
   0x0d: ["bill decline"],
   0x0e: ["bill retract"],

@@ -3,17 +3,18 @@ import { base64 } from "@scure/base";
 import { certificateShape, signersOf, type Signer } from "./certificate.js";
 import { checkDocument } from "./document.js";
 import { readEntry, type Entry } from "./entry.js";
-import { checkFresh, type Freshness } from "./fresh.js";
+import { checkFresh } from "./fresh.js";
 import { demand, within } from "./invalid.js";
 import { checkCertificate, lineageShape } from "./lineage.js";
 import { checkOrder, orderShape } from "./order.js";
 import { hasEnded } from "./payload.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
+import { judgeCertification, type Demand } from "./title.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
 import { branch, compareWithEdge, standingUnder, voidMessage, type Standing } from "./void.js";
 
-/** What to verify. All but the ledger id, the fingerprint and the freshness are the bytes of files. */
-export interface Inputs extends Freshness {
+/** What to verify. All but the ledger id, the fingerprint and the demand are the bytes of files. */
+export interface Inputs extends Demand {
   /** The trusted ledger id in hex, as {@link readGenesis} gives it. */
   ledger: string;
   receipt: Uint8Array;
@@ -74,7 +75,10 @@ const proofShape = object({ format: oneOf("tidewater consistency v1"), old: inte
 const anchorOrReceiptShape: Shape<Omit<ReturnType<typeof anchorShape>, "format">> = (value, where) =>
   ((value as { format?: unknown } | null)?.format === receiptFormat ? receiptShape : anchorShape)(value, where);
 
-/** Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail. */
+/**
+ * Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail.
+ * With a `bill`, it must be a certification that shows good title to that bill.
+ */
 export function verify(files: Inputs): Proved {
   if (files.proof && !files.anchor) throw new TypeError("a consistency proof is of use only with an anchor");
   const receipt = within("the receipt", () => read(files.receipt, receiptShape, "receipt"));
@@ -90,7 +94,9 @@ export function verify(files: Inputs): Proved {
   const matched =
     files.document &&
     within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
-  checkFresh(proved.entry, files);
+  const asksForTitle = files.bill ?? files.ref ?? (write?.certified ? files.maxAge : undefined);
+  if (asksForTitle !== undefined) judgeCertification(proved, files);
+  else checkFresh(proved.entry, files);
   return { ...proved, documentMatched: files.document !== undefined, insideRequest: matched === "inside" };
 }
 

@@ -7,7 +7,16 @@ import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:f
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { readGenesis, verify, verifyDossier, type Inputs, type Proved } from "../src/index.js";
+import {
+  Limited,
+  readGenesis,
+  verify,
+  verifyDossier,
+  type Demand,
+  type Finding,
+  type Inputs,
+  type Proved,
+} from "../src/index.js";
 import { checkLayout, choose, openPage, result } from "./browser.js";
 import { documents } from "./documents.js";
 import { forge, signWithTorsion, write } from "./forge.js";
@@ -109,23 +118,31 @@ test("the events of a trade", () => {
 });
 
 /** Has both verifiers judge a dossier, and returns the outcome on which they agree. */
-function judgeDossier(dossier: object, demand: { ref?: string; maxAge?: number } = {}) {
+function judgeDossier(dossier: object, demand: Demand = {}) {
   writeFileSync(path("judged.json"), JSON.stringify(dossier));
   const flags = [
+    ...(demand.bill ? ["--bill", demand.bill] : []),
     ...(demand.ref ? ["--ref", demand.ref] : []),
     ...(demand.maxAge ? ["--max-age", `${demand.maxAge}ms`] : []),
   ];
   const { status, stdout } = attempt("bank1", "verify judged.json", ...flags);
   const theirs = JSON.parse(stdout);
-  const verdict = outcome(() => {
-    const { state, certified, history } = verifyDossier({ ledger, dossier: file("judged.json"), ...demand });
+  const agree = ({ state, certified, endorsee, lock, history }: Finding) => {
     const holders = (events: { holder: string }[]) => events.map(({ holder }) => holder);
     assert.deepEqual(
-      [state.replaceAll(" ", "-"), certified, holders(history)],
-      [theirs.state, theirs.certified, holders(theirs.history)],
+      [state, certified, endorsee, lock, holders(history)],
+      [theirs.state, theirs.certified, theirs.endorsee, theirs.lock, holders(theirs.history)],
     );
+  };
+  const verdict = outcome(() => {
+    try {
+      agree(verifyDossier({ ledger, dossier: file("judged.json"), ...demand }));
+    } catch (error) {
+      if (error instanceof Limited) agree(error.finding);
+      throw error;
+    }
   });
-  assert.equal(status, verdict === "valid" ? 0 : 1, stdout);
+  assert.equal(status, verdict === "valid" ? 0 : verdict === "unconfirmed" ? 3 : 1, stdout);
   const causes: Record<string, RegExp> = { history: /not whole/, "not-live": /no longer live/, stale: /not fresh/ };
   assert.match(theirs.error ?? "", causes[verdict] ?? /^/);
   return verdict;
@@ -164,7 +181,8 @@ test("both verifiers follow a dossier through every event of a bill", () => {
   const whole = pack("--file cover.txt --proof d-1.json", "d-1-dossier.json");
   assert.equal(whole.history.length, steps.length + 1);
   for (let length = 1; length <= steps.length; length++) {
-    assert.equal(judgeDossier({ ...whole, history: whole.history.slice(0, length) }), "valid");
+    const want = steps[length - 2]?.includes("surrender") ? "not-live" : "unconfirmed";
+    assert.equal(judgeDossier({ ...whole, history: whole.history.slice(0, length) }), want);
   }
   assert.equal(judgeDossier(whole), "not-live");
 });
@@ -214,14 +232,14 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     "a certification as an event": ["history", { ...live, history: [...live.history, live.certification] }],
     "an event as the certification": ["history", { ...live, certification: third }],
     "a forged event": ["path", { ...live, history: [issue, { ...third, position: third.position - 1 }] }],
-    "packed from an issuance request": ["valid", requested],
+    "packed from an issuance request": ["unconfirmed", requested],
     "a forgery around the true document": ["document", { ...requested, document: gold }],
     "no history": ["malformed", { ...live, history: [] }],
     "no salt": ["malformed", { ...live, salt: "" }],
     "no document": ["document", { ...live, document: "" }],
   };
   for (const [name, [want, dossier, demand]] of Object.entries(cases)) {
-    await t.test(name, () => assert.equal(judgeDossier(dossier, demand), want));
+    await t.test(name, () => assert.equal(judgeDossier(dossier, demand && { bill, ...demand }), want));
   }
   await t.test("a void document beside a lone certification", () => {
     const { certification, lineage, salt } = voided;
@@ -230,12 +248,12 @@ test("no dossier passes a void, changed or stale document", async (t) => {
       JSON.stringify({ format: "tidewater receipt v1", ...certification, lineage, salt }),
     );
     assert.equal(
-      outcome(() => check("lone.json", { document: file("cover.txt"), ref: "second" })),
+      outcome(() => check("lone.json", { document: file("cover.txt"), bill, ref: "second" })),
       "not-live",
     );
     assert.equal(
-      outcome(() => check("lone.json", { ref: "first" })),
-      "stale",
+      outcome(() => check("lone.json", { bill, ref: "second" })),
+      "not-live",
     );
   });
   await t.test("on the page", async (t) => {
@@ -243,25 +261,82 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     const shown = await choose(page, { genesis: path("net/genesis.json"), receipt: path("live.json") });
     assert.match(
       shown,
-      /^Valid: the live document.*bank3 held it.*bank1 \(bill issue.*bank2 \(bill transfer by bank1/s,
+      /^True, but not shown to be up to date.*bank3 held it.*bank1 \(bill issue.*bank2 \(bill transfer by bank1/s,
     );
     await checkLayout(page, "dossier");
     const [download] = await Promise.all([page.waitForEvent("download"), page.click("#result a")]);
     assert.deepEqual(readFileSync(await download.path()), file("cover.txt"));
+    await page.fill("#bill", bill.toLowerCase());
     await page.fill("#ref", "third");
     assert.match(await result(page), /^Not valid: not fresh/);
     await page.fill("#ref", "first");
     await page.fill("#max-age", "an hour");
     assert.match(await result(page), /^No verdict/);
     await page.fill("#max-age", "60");
-    assert.match(await result(page), /^Valid: the live document/);
+    assert.match(await result(page), /^Good title/);
     await page.evaluate("Date.now = () => new Date().getTime() + 3_600_000");
     await page.waitForSelector(".verdict.invalid");
-    assert.match(await choose(page, { receipt: path("voided.json") }), /^Not valid: the document is no longer live/);
+    assert.match(await choose(page, { receipt: path("voided.json") }), /^Not valid: the bill is not live/);
     await page.fill("#max-age", "");
     await page.fill("#ref", "second");
-    assert.match(await choose(page, { receipt: path("lone.json") }), /^Valid receipt, but of no live bill.*void/s);
+    assert.match(await choose(page, { receipt: path("d-2.json") }), /^Not valid.*a plain receipt/s);
+    assert.match(await choose(page, { receipt: path("lone.json") }), /^Not valid: the bill is not live.*void/s);
   });
+});
+
+test("the package and the page give the verdicts that the command gives", async (t) => {
+  const text = readFileSync("../../dossier/testdata/verdicts.json", "utf8").replaceAll("FILE", "cover.txt");
+  const page = await openPage(t);
+  await choose(page, { genesis: path("net/genesis.json") });
+  for (const [index, { name }] of JSON.parse(text).bills.entries()) {
+    const number = `V${index}`;
+    const { verdicts, bills, demands } = JSON.parse(
+      text.replaceAll("BILL", "shipper1/NUMBER").replaceAll("NUMBER", number),
+    );
+    const { steps, lock, lockInHistory, verdict: ofBill } = bills[index];
+    await t.test(name, async () => {
+      run("shipper1", `bill issue --file cover.txt --number ${number} --blank --holder bank1 --receipt ${number}.json`);
+      for (const step of steps) run(step.split(" ")[0], step.replace(/\S+ /, ""));
+      pack(`--file cover.txt --proof ${number}.json`, `${number}-history`);
+      pack(`--from ${number}-history --ref ${number}`, `${number}-dossier`);
+      run("bank1", `bill certify shipper1/${number} --ref ${number} --receipt ${number}-certification`);
+      for (const { name, evidence, bill, ref, minutes, verdict: ofDemand } of demands) {
+        const { verdict, tone } = verdicts.find((each: { verdict: string }) =>
+          [ofBill, ofDemand].includes(each.verdict),
+        );
+        const demand = { bill, ref, maxAge: minutes && minutes * 60_000 };
+        await page.evaluate(
+          (typed) => {
+            for (const [id, value] of Object.entries(typed))
+              (document.getElementById(id) as HTMLInputElement).value = value ?? "";
+          },
+          { bill, ref, "max-age": minutes },
+        );
+        for (const kind of evidence) {
+          const [given, what] = [`${number}-${kind}`, `${name}, of the ${kind}`];
+          const got = outcome(() =>
+            kind === "certification"
+              ? check(given, demand)
+              : verifyDossier({ ledger, dossier: file(given), ...demand }),
+          );
+          const isOnlyAnEntry = kind === "certification" && name === "nothing"; // to verify(), as to Go's package receipt
+          assert.equal(got, verdict === "good-title" || isOnlyAnEntry ? "valid" : verdict, what);
+          await choose(page, { receipt: path(given) });
+          const shown = await page
+            .locator(".verdict")
+            .evaluate((headline: HTMLElement) => [headline.className, headline.innerText]);
+          assert.equal(shown[0], `verdict ${tone}`, what);
+          assert.match(shown[1]!, verdict === "good-title" ? /^Good title/ : RegExp(`Rule: ${verdict}$`), what);
+          if (tone === "limited")
+            assert.match(
+              shown[1]!,
+              RegExp(`was ${lock ?? ((kind === "history" && lockInHistory) || "live and free")}`),
+              what,
+            );
+        }
+      }
+    });
+  }
 });
 
 test("awkward documents get the same checksum, or the same refusal", async (t) => {

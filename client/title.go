@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+// Title is what a document is worth now.
+type Title struct {
+	dossier.Judgement
+	State trade.BillState // the document's, as from CheckBill
+	Bill  *Bill
+}
+
+// Live tells whether the document is that of the bill asked about, and is neither surrendered nor ended. It may be locked.
+func (t *Title) Live() bool { return t.Verdict != dossier.OtherBill && t.Verdict != dossier.NotLive }
+
+// CheckTitle gives a document the verdict that a dossier would get, with a linearizable read in place of a fresh
+// certification. id is the bill that the caller asks about. If it is empty, the caller asks about this very document.
+func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *document.Document, issue *receipt.Receipt) (*Title, error) {
+	asked, err := trade.NormalizeID(id)
+	if id != "" && err != nil {
+		return nil, errorf(WrongCall, trade.RuleMalformed, "%v", err)
+	}
+	bill, state, err := c.CheckBill(ctx, read, file, issue)
+	if err != nil {
+		return nil, err
+	}
+	if id == "" {
+		asked = bill.ID
+	}
+	now := dossier.Moment{Bill: bill.ID, Claim: bill.Claim()}
+	if bill.Lapsed { // That is by clocks. The offer can be taken until the ledger's own time is past it.
+		again, at, err := getDocument(ctx, c, read, trade.KindBill, bill.ID, trade.DecodeBill)
+		if err != nil {
+			return nil, err
+		}
+		now.OfferLapsed = again.Version == bill.Version && bill.Offer.HasLapsed(at.Time)
+	}
+	if now.State = state; read.Stale {
+		now.Unfresh = fmt.Errorf("%w, since the read was a stale one", dossier.ErrUnconfirmed)
+	}
+	return &Title{now.Judge(asked), state, bill}, nil
+}
