@@ -57,6 +57,7 @@ const (
 	KindAt        // At, and the reply to the call inside it
 	KindOldWrite  // as KindWrite, for writes out of a backlog, which get only the room that new ones leave
 	KindAfter     // After, WriteReply
+	KindDate      // JSON: Date, no body
 )
 
 // What a node sends.

@@ -82,3 +82,112 @@ func TestMembersWithSlowClocksDoNotStopLedgerTime(t *testing.T) {
 		s.expectLedgerTime(0)
 	})
 }
+
+// restartAhead starts some nodes again, with clocks that are five hours fast.
+func (s *stage) restartAhead(numbers ...int) {
+	for _, n := range numbers {
+		s.kill(n)
+	}
+	s.runFor(3 * time.Second)
+	for _, n := range numbers {
+		s.machine(n).skew = 5 * time.Hour
+		s.restart(n)
+	}
+}
+
+func TestMembersThatReachOnlyTheirOwnNodesHoldLedgerTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.membersReach = []int{4, 5}
+		for n := 1; n <= 3; n++ {
+			s.restartAhead(n)
+			s.runFor(2 * time.Second)
+		}
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+		s.expectLedgerTime(0)
+	})
+}
+
+func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
+	for name, c := range map[string]struct{ before, after []int }{
+		"it has heard the members itself":          {before: []int{1}, after: []int{1}},
+		"the members only then reach other voters": {after: []int{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 4, func(s *stage) {
+				s.membersReach = c.before
+				s.runFor(2 * time.Second)
+				s.load(50 * ms)
+				s.restartAhead(2, 3, 4)
+				s.runFor(700 * ms)
+				s.membersReach = c.after
+				s.runFor(2 * time.Second)
+				s.expectLedgerTime(0)
+			})
+		})
+	}
+}
+
+func TestOneNodesWordOfTheMembersTimeStopsNoLeap(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.startAllAhead(20 * time.Hour)
+		s.restart(4)
+		s.runFor(2 * time.Second)
+		s.membersReach = []int{s.leader()%4 + 1}
+		s.runFor(2 * time.Second)
+		s.expectLedgerTime(20 * time.Hour)
+	})
+}
+
+func TestOneSlowClockInABareMajorityDoesNotStopLedgerTime(t *testing.T) {
+	for _, lost := range []int{1, 2} {
+		t.Run(fmt.Sprint("without n", lost), func(t *testing.T) {
+			story(t, 4, func(s *stage) {
+				s.save(1)
+				s.machine(4).skew = -2 * time.Minute
+				s.runFor(2 * time.Second)
+				s.kill(lost)
+				s.runFor(10 * time.Second)
+				s.expectLedgerTime(0)
+			})
+		})
+	}
+}
+
+func TestAReadHasAnIdleLedgerDatedOnlyPastADeadlineThatHasCome(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.save(1)
+		s.runFor(5 * time.Second)
+		entriesFor := func(deadline time.Duration) uint64 {
+			n := s.node(2)
+			before := n.status.Size
+			n.AskDate(epoch.Add(s.now + deadline))
+			n.Read(s.clockOf(n))
+			s.runFor(500 * ms)
+			return n.status.Size - before
+		}
+		s.expect(entriesFor(time.Minute) == 0, "a deadline that is to come costs no entry")
+		s.expect(entriesFor(-time.Second) == 1, "one that has come costs a root entry")
+		s.expect(entriesFor(-time.Second) == 0, "one that the ledger has passed costs none")
+	})
+}
+
+func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
+	for name, told := range map[string]bool{"within the wait for a jump": false, "past it, with members": true} {
+		t.Run(name, func(t *testing.T) {
+			var weather []func(*weather)
+			if told {
+				weather = append(weather, longWrong)
+			}
+			story(t, 3, func(s *stage) {
+				s.membersTellTime = told
+				for step := range time.Duration(30) {
+					s.setClocks(step * 4 * time.Minute)
+					s.runFor(300 * ms)
+					s.save(s.leader())
+				}
+				ahead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
+				s.expect(ahead <= 5*time.Minute, "ledger time is %v ahead", ahead)
+			}, weather...)
+		})
+	}
+}

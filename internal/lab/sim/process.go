@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -65,7 +66,7 @@ func (p *process) relink(now replica.Now, name string) {
 
 func (w *world) clockOf(p *process) replica.Now {
 	now := replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
-	if w.membersTellTime {
+	if w.membersTellTime || slices.Contains(w.membersReach, p.id+1) {
 		now.Members = epoch.Add(w.now + w.membersSkew)
 	}
 	return now

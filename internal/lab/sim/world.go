@@ -111,8 +111,9 @@ type world struct {
 	sequence        uint64
 	calm            bool // the faults have stopped
 	inRegions       bool
-	withholdHistory bool // no hole is filled in
-	membersTellTime bool // every node knows the members' clocks
+	withholdHistory bool  // no hole is filled in
+	membersTellTime bool  // every node knows the members' clocks
+	membersReach    []int // or only these nodes, counted from 1
 	membersSkew     time.Duration
 
 	trace       io.Writer

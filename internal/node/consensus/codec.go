@@ -64,10 +64,16 @@ func (m *Message) Append(b []byte) []byte {
 		b = entry.AppendUint(b, uint64(m.SentAt))
 	case KindVote:
 		b = append(entry.AppendTime(entry.AppendUint(b, m.Size), max(m.Clock, 0)), m.Nonce[:]...)
-	case KindAskRead, KindReadIndex:
+	case KindAskRead:
+		b = append(appendUints(b, uint64(max(m.Deadline, 0)), m.Ticket), m.Nonce[:]...)
+	case KindReadIndex:
 		b = append(appendUints(b, m.Size, m.Ticket), m.Nonce[:]...)
 	case KindPing, KindPong:
-		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
+		second := m.LastTerm
+		if m.Kind == KindPing {
+			second = uint64(max(m.Members, 0))
+		}
+		b = appendBools(appendUints(b, m.Size, second, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
 		b = appendNames(appendBools(append(b, m.Nonce[:]...), m.Sound), m.Near)
 	}
 	return m.appendProved(b)
@@ -184,10 +190,16 @@ func Decode(b []byte) (*Message, error) {
 		m.SentAt = time.Duration(number())
 	case KindVote:
 		m.Size, m.Clock, m.Nonce = number(), r.Time(), nonce()
-	case KindAskRead, KindReadIndex:
+	case KindAskRead:
+		m.Deadline, m.Ticket, m.Nonce = r.Time(), number(), nonce()
+	case KindReadIndex:
 		m.Size, m.Ticket, m.Nonce = number(), number(), nonce()
 	case KindPing, KindPong:
-		m.Size, m.LastTerm = number(), number()
+		if m.Size = number(); m.Kind == KindPing {
+			m.Members = r.Time()
+		} else {
+			m.LastTerm = number()
+		}
 		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
 		m.Near = readNames(&r)
 	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot, KindOust:

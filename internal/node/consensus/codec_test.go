@@ -51,6 +51,8 @@ func sampleMessages() []*Message {
 		{Kind: KindTakeLead, Term: 1, Size: 2},
 		{Kind: KindResign, Term: 1},
 		{Kind: KindAskRead, Ticket: 1, Nonce: nonce},
+		{Kind: KindAskRead, Ticket: 1, Deadline: 1 << 40},
+		{Kind: KindPing, Members: 1 << 40},
 		{Kind: KindReadIndex, Ticket: 1, Size: 2, Nonce: nonce},
 		{Kind: KindAskSnapshot},
 		{Kind: KindAck, Traits: Said | Fetching, Size: 2},

@@ -37,6 +37,12 @@ type dater struct {
 
 	leap          leap
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
+
+	informedSince, informedUntil time.Duration // the present stretch in which it has known a majority's clocks
+
+	members      entry.Time // the offset of their clocks; see weighMembers
+	membersHeard bool
+	toldMembers  bool // its last pings had the members' time
 }
 
 // leap is the wait before ledger time crosses a long pause. Every node counts it, so that a new leader need not begin anew.
@@ -60,7 +66,10 @@ func (d *dater) compareClocks(leads bool) {
 		// known; the median of only some could be a minority's. A follower judges by the later median of those
 		// that it knows, so that it refuses no date which a leader could fairly have chosen.
 		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
-			early, late = min(early, offsets[max(0, len(offsets)-set.Majority())]), min(late, offsets[len(offsets)/2])
+			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
+			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept so far.
+			reached = max(reached, min(k.check.steady, middle))
+			early, late = min(early, reached), min(late, middle)
 			if len(offsets) < min(3, set.Majority()) {
 				late = min(late, k.lateMedian) // the later of two clocks is one voter's word
 			}
@@ -72,8 +81,10 @@ func (d *dater) compareClocks(leads bool) {
 	informed := quorum(roster, d.peers.knowsClock)
 	if !informed {
 		early = min(early, k.earlyMedian) // so few clocks may slow time down, but not move it on
+	} else {
+		d.noteInformed()
 	}
-	k.earlyMedian, k.lateMedian = early, late
+	k.earlyMedian, k.lateMedian = k.check.limit(early, d.members, d.membersHeard), late
 	if informed || d.leaps() {
 		d.watchLeap(leads)
 	}

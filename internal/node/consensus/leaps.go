@@ -1,13 +1,17 @@
 package consensus
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // To the voters, a start with every clock hours ahead looks the same as the end of a long outage. So a leap of ledger time needs
-// more than their clocks. A voter's clock counts only as far as the members' clocks agree, and only a write makes ledger time leap.
+// more than their clocks. A voter's clock and the voters' median count only as far as the members' clocks agree, and only
+// a write makes ledger time leap.
 
 // crossCheck holds a node's clock to the members', where it would make ledger time leap. Times here are offsets, as from clock.offsetOf.
 type crossCheck struct {
@@ -17,16 +21,60 @@ type crossCheck struct {
 
 // read returns the offset to go by. Members whose clocks are slow can stop a leap, but cannot make ledger time stand still.
 func (x *crossCheck) read(own, ledger, members entry.Time, heard bool) entry.Time {
-	x.steady, x.held = max(x.steady, ledger), 0
-	if limit := max(x.steady, members); heard && between(limit, own) > longestStepOfWall {
-		x.held = between(limit, own)
-		return limit
+	x.steady = max(x.steady, ledger)
+	limit := x.limit(own, members, heard)
+	if x.held = between(limit, own); x.held <= longestStepOfWall {
+		x.held = 0 // as when only the members' clocks are wrong
 	}
-	return own
+	return limit
 }
 
-// hearMembersFor is how long after its start a node makes no leap. Clients that have no leader dial four times a second.
-const hearMembersFor = time.Second
+// limit gives slack only past the members' clocks. Slack past the ledger's own pace would move that, and so add up.
+func (x *crossCheck) limit(offset, members entry.Time, heard bool) entry.Time {
+	if heard && between(members, offset) > longestStepOfWall {
+		return min(offset, max(x.steady, members))
+	}
+	return offset
+}
+
+const (
+	// hearMembersFor is how long a node makes no leap once a majority is back. Clients that have no leader dial four times a second.
+	hearMembersFor = time.Second
+	// membersKeptFor is how long another node's word of the members' time counts. It outlasts that node's restart.
+	membersKeptFor = 10 * time.Minute
+)
+
+func (d *dater) heardMembers(from string, m *Message) {
+	if l := d.peers.link(from); m.Members != 0 {
+		l.membersOffset, l.membersUntil = d.clock.offsetOf(m.Members), d.clock.reading.Elapsed+membersKeptFor
+		d.weighMembers()
+	}
+}
+
+// weighMembers finds the members' time as all nodes have heard it, since a member need reach only its own. Each member's nodes
+// have one word. Another member's word alone does not count, or it could hold ledger time back after an outage.
+func (d *dater) weighMembers() {
+	k, byOwner := d.clock, map[string]entry.Time{}
+	directory := d.log.Roster().Directory()
+	for _, node := range directory.Nodes {
+		if l := d.peers.links[node.Name]; l != nil && node.Role != governance.Retired && k.reading.Elapsed < l.membersUntil {
+			byOwner[node.Owner] = l.membersOffset
+		}
+	}
+	if own, _ := directory.Node(d.peers.own); k.reading.Members != 0 {
+		byOwner[own.Owner] = k.offsetOf(k.reading.Members)
+	}
+	if d.membersHeard = k.reading.Members != 0 || len(byOwner) >= 2; d.membersHeard {
+		d.members = slices.Sorted(maps.Values(byOwner))[len(byOwner)/2]
+	}
+}
+
+func (d *dater) noteInformed() {
+	if d.clock.now >= d.informedUntil {
+		d.informedSince = d.clock.now
+	}
+	d.informedUntil = d.clock.now + 2*d.timing.Ping
+}
 
 // wouldLeap tells whether the leader's next date is far past the time that the ledger has kept.
 func (d *dater) wouldLeap() bool {
@@ -35,14 +83,25 @@ func (d *dater) wouldLeap() bool {
 }
 
 // awaitsMembers tells whether a write must wait, since it would make a leap before the members can have told their clocks.
-func (d *dater) awaitsMembers() bool { return d.clock.now < hearMembersFor && d.wouldLeap() }
+func (d *dater) awaitsMembers() bool {
+	return d.clock.since(d.informedSince) < hearMembersFor && d.wouldLeap()
+}
 
-// rootDate is the date for the leader's next root entry. That makes no leap in the node's first hour, so
+// rootDate is the date for the leader's next root entry. That makes no leap in a majority's first hour, so
 // that clocks can be set while no member is connected. A write makes the leap, also one that a rule
 // turns down for a date that has passed, and that has asked for this root entry.
 func (d *dater) rootDate(asked bool) entry.Time {
-	if d.clock.now < d.timing.JumpWait && !asked && d.wouldLeap() {
+	if d.clock.since(d.informedSince) < d.timing.JumpWait && !asked && d.wouldLeap() {
 		return d.log.Time()
 	}
 	return d.ledgerTime()
+}
+
+// isDue tells whether a deadline has come, and no entry shows that yet. A reader may be an auditor, whose
+// clock does not count, so it causes a leap only if the members' clocks are known.
+func (d *dater) isDue(deadline entry.Time) bool {
+	if deadline < d.log.Time() || deadline >= d.ledgerTime() || d.awaitsMembers() {
+		return false
+	}
+	return d.membersHeard || !d.wouldLeap()
 }

@@ -41,12 +41,16 @@ func (c *Core) ping() {
 	if roster.Target != nil && roster.DecidedAt != c.pingedFor { // a transition waits for the answers
 		c.pingAt, c.pingedFor = c.clock.now, roster.DecidedAt
 	}
+	if heard := c.clock.reading.Members != 0; heard != c.dater.toldMembers {
+		c.pingAt, c.dater.toldMembers = c.clock.now, heard
+	}
 	if !c.clock.due(c.pingAt) {
 		c.timeLeader()
 		return
 	}
 	c.pingedAt, c.pingAt = c.clock.now, c.clock.now+c.timing.Ping
 	c.measureReach()
+	c.dater.weighMembers()
 	if c.standing.key == nil {
 		return
 	}
@@ -66,7 +70,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts)
 	c.send(name, &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
-		Clock: c.clock.reading.Wall, Size: c.dater.medianToTell(), Starting: c.starting(),
+		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dater.medianToTell(), Starting: c.starting(),
 	})
 }
 
@@ -119,6 +123,7 @@ func (c *Core) onPing(from string, m *Message) {
 		c.peers.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
 	c.peers.heardClock(from, m)
+	c.dater.heardMembers(from, m)
 	c.heardLate(from, m)
 	if f := c.following; f != nil && m.Term == c.term {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)

@@ -94,6 +94,9 @@ type Message struct {
 	Number uint64     // Append: its place among all of the term's. Ack: the highest that came directly
 	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
 
+	Members  entry.Time // Ping: the time by the members that have told it to the sender, or 0
+	Deadline entry.Time // AskRead: a time that a reader needs an entry to be dated past, or 0
+
 	// Append, Signatures. At most one of these is set.
 	Onward []string // to whom the receiver passes the message on
 	Origin string   // the leader, if the sender is its relay

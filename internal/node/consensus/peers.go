@@ -50,6 +50,9 @@ type link struct {
 
 	median   entry.Time // of the voters' clocks, by its last ping; 0 if that did not say
 	medianAt time.Duration
+
+	membersOffset entry.Time    // of the members' clocks, by its last ping that had them
+	membersUntil  time.Duration // the reading of Now.Elapsed at which that word ends
 }
 
 // longerBack is how much longer than usual the peer's last message was under way.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ type reads struct {
 	issued, asked, answered, released uint64 // tickets, each at most the one before
 	askedAt                           time.Duration
 	grants                            []grant
+	deadline                          entry.Time // for the next request; see AskDate
 }
 
 // grant says that tickets through one may be served once the commit point reaches a root entry's size, or one of a
@@ -37,6 +39,12 @@ func (c *Core) Read(now Now) (ticket uint64) {
 	c.clock.advance(now)
 	c.reads.issued++
 	return c.reads.issued
+}
+
+// AskDate has the next read ask the leader for an entry that is dated past a deadline, if that has come. Only such an entry
+// makes a lapse final. The request can be lost.
+func (c *Core) AskDate(deadline entry.Time) {
+	c.reads.deadline = min(cmp.Or(c.reads.deadline, deadline), deadline) // an entry that is dated now passes the others too
 }
 
 func (r *reads) askAgain() { r.asked = r.answered }
@@ -67,7 +75,8 @@ func (c *Core) askLeader() {
 		return
 	}
 	r.asked, r.askedAt = r.issued, c.clock.now
-	m := &Message{Kind: KindAskRead, Nonce: c.config.Nonce, Ticket: r.issued}
+	m := &Message{Kind: KindAskRead, Nonce: c.config.Nonce, Ticket: r.issued, Deadline: r.deadline}
+	r.deadline = 0
 	if c.onAskRead(c.name, m); leader != c.name {
 		c.send(leader, m)
 	}
@@ -77,6 +86,9 @@ func (c *Core) onAskRead(from string, m *Message) {
 	l := c.leading
 	if l == nil {
 		return
+	}
+	if m.Deadline != 0 && c.dater.isDue(m.Deadline) {
+		c.AskRoot()
 	}
 	if p := l.byName[from]; p != nil {
 		l.await(p, l.sealed, false)

@@ -17,6 +17,10 @@ type steadyWall struct {
 
 	believed, latest entry.Time
 	jumpedAt         time.Duration // by the monotonic clock
+
+	// Steps ahead are measured from the offset that was believed when this period of the wait began, so that small ones add up.
+	base   entry.Time
+	baseAt time.Duration
 }
 
 // read takes the wall clock's offset, and returns the one to go by. A jump back is followed at once, since
@@ -24,13 +28,18 @@ type steadyWall struct {
 //
 // A clock that was behind the ledger was wrong, as after a boot with no battery, and any setting is better.
 func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entry.Time {
-	if between(s.latest, offset).Abs() > longestStepOfWall {
+	isSmall := func(o entry.Time) bool { return max(between(s.base, o), between(o, s.believed)) <= longestStepOfWall }
+	if between(s.latest, offset).Abs() > longestStepOfWall || isSmall(s.latest) {
 		s.jumpedAt = elapsed
 	}
 	s.latest = offset
 	wasSlow := between(s.believed, ledger) > longestStepOfWall
-	if between(s.believed, offset).Abs() <= longestStepOfWall || elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed {
+	settled := !isSmall(offset) && elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed
+	if settled || isSmall(offset) {
 		s.believed = offset
+	}
+	if settled || elapsed-s.baseAt >= s.wait {
+		s.base, s.baseAt = s.believed, elapsed
 	}
 	return min(offset, s.believed)
 }

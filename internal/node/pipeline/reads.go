@@ -3,6 +3,7 @@ package pipeline
 import (
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
@@ -27,6 +28,14 @@ func (p *Pipeline) Barrier() bool {
 	case <-p.stopped:
 		return false
 	}
+}
+
+// AskDate has the next Barrier ask the leader for an entry that is dated past a deadline.
+func (p *Pipeline) AskDate(deadline entry.Time) {
+	p.do(func(now replica.Now) {
+		p.Replica.AskDate(deadline)
+		p.Replica.Read(now) // The barrier may join a round that is ahead of this in the queue.
+	})
 }
 
 // Hurry tells the leader that someone waits here, so that it holds back no news of a commit.

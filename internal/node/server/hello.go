@@ -1,6 +1,10 @@
 package server
 
-import "tidewater.example/tidewater/internal/protocol"
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
 
 // maxHelloSize keeps the call quick, since it is answered on the goroutine that reads the connection.
 const maxHelloSize = 1 << 10
@@ -19,12 +23,21 @@ func (c *session) greet(frame protocol.Frame) error {
 	}
 	c.moveWrites() // it says nothing of those that came before it
 	c.hello.Store(hello)
-	if member, found := c.roster.Member(c.reader); found && !member.Left && hello.Clock > 0 && hello.Clock < latestClock {
-		own, _ := c.roster.Current.Voter(c.Name)
-		c.Pipeline.Clock.Members.Note(member.Name, hello.Clock, own.Owner)
+	if hello.Clock > 0 && hello.Clock < latestClock {
+		c.untold, c.untoldAt = hello.Clock, time.Now()
+		c.tellClock()
 	}
 	c.reply(frame.Call, protocol.Raw(nil), nil)
 	return nil
+}
+
+// tellClock counts the client's clock once its key is known to be a member's. A node that is catching up learns that late.
+func (c *session) tellClock() {
+	if member, found := c.roster.Member(c.reader); found && !member.Left && c.untold != 0 {
+		own, _ := c.roster.Directory().Node(c.Name)
+		c.Pipeline.Clock.Members.Note(member.Name, c.untold.Add(time.Since(c.untoldAt)), own.Owner)
+		c.untold = 0
+	}
 }
 
 // fences tells whether the leader is to hear that this client sets fences. Until version 4 is in force the

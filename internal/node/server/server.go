@@ -108,7 +108,9 @@ type session struct {
 	watching atomic.Bool           // a Watch waits that counts against no limit
 	bulkLine bulkLine
 
-	hello atomic.Pointer[protocol.Hello] // nil until the client has said that
+	hello    atomic.Pointer[protocol.Hello] // nil until the client has said that
+	untold   entry.Time                     // the clock in its last Hello, until that has been counted
+	untoldAt time.Time
 
 	abridged atomic.Bool       // the client has asked for that
 	abridger protocol.Abridger // guarded by the connection's lock
@@ -155,6 +157,7 @@ func (c *session) adopt(roster *governance.Roster) {
 	name, _ := partyOf(roster, c.key)
 	c.rights = c.rightsUnder(roster)
 	c.party.Store(c.reads.of(name))
+	c.tellClock()
 }
 
 // read starts on the calls that have come. Those that came together go on together: reads then share
@@ -238,6 +241,8 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], c.receipt)
 	case kind == protocol.KindConsistency:
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Consistency], c.consistency)
+	case kind == protocol.KindDate:
+		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Date], c.date)
 	case kind == protocol.KindStatus:
 		err = c.answer(frame.Call, c.status)
 	default:
