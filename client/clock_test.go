@@ -16,11 +16,15 @@ func TestOnlyAReadThatSawEveryVoteInTimeCallsAProposalLapsed(t *testing.T) {
 		roster, made := f.Genesis.Roster(), f.now()
 		p := &governance.Proposal{Proposer: "bank1", Ref: "r", State: governance.Open, Epoch: roster.Epoch, Deadline: made.Add(time.Minute)}
 		p.Hash = governance.ProposalHash(f.Genesis.ID(), p.Proposer, p.Ref, p.Motion)
+		var dates bool
 		f.change(func() {
 			f.roundTrip = 100 * time.Millisecond
 			f.onCall = func(call *fakeCall) bool {
 				if call.Kind == protocol.KindGet {
 					call.reply(&protocol.GetReply{Size: f.tree.Size(), Time: made, Values: [][]byte{entry.MarshalCanonical(roster), entry.MarshalCanonical(p)}})
+				}
+				if call.Kind == protocol.KindDate && dates {
+					made = f.now()
 				}
 				return call.Kind == protocol.KindGet
 			}
@@ -37,6 +41,8 @@ func TestOnlyAReadThatSawEveryVoteInTimeCallsAProposalLapsed(t *testing.T) {
 		expect("a read that is answered past the deadline", client.Read{}, governance.Open)
 		time.Sleep(time.Second)
 		expect("a stale read", client.Read{Stale: true}, governance.Open)
+		expect("a read of a ledger that no entry dates past the deadline", client.Read{}, governance.Open)
+		f.change(func() { dates = true })
 		expect("a read that begins past the deadline", client.Read{}, governance.Lapsed)
 	})
 }

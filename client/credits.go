@@ -18,11 +18,14 @@ type Credit struct {
 
 // Credit reads a credit. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Credit(ctx context.Context, read Read, id string) (*Credit, error) {
-	credit, at, err := getDocument(ctx, c, read, trade.KindCredit, id, trade.DecodeCredit)
-	if err != nil {
-		return nil, err
-	}
-	return &Credit{at.Position, c.network.presentTime(at.Time) > credit.Expiry, credit}, nil
+	return withLapses(ctx, c, read, func(l *lapses) (*Credit, error) {
+		credit, at, err := getDocument(ctx, c, read, trade.KindCredit, id, trade.DecodeCredit)
+		if err != nil {
+			return nil, err
+		}
+		l.now = at.Time
+		return &Credit{at.Position, l.isPast(credit.Expiry), credit}, nil
+	})
 }
 
 // Terms are a credit's terms. document.CapOf turns an amount and a tolerance into a cap.

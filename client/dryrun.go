@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,7 @@ type dryRun struct {
 func dryRunOf(ctx context.Context, c *Client, write entry.Write, forApproval bool) (*dryRun, error) {
 	keys := [][]byte{governance.RosterKey, rules.AppendReferenceKey(nil, c.profile.Name, write.Ref), trade.AppendFiledKey(nil, c.profile.Name, &write)}
 	trade.Keys(nil, write, func(key []byte) { keys = append(keys, slices.Clone(key)) })
-	for { // Each turn adds a key, and Get bounds their number.
+	for dated := false; ; { // Each turn but one adds a key, and Get bounds their number.
 		state, err := c.Get(ctx, Read{}, keys...)
 		if err != nil {
 			return nil, err
@@ -36,14 +37,30 @@ func dryRunOf(ctx context.Context, c *Client, write entry.Write, forApproval boo
 		for i, key := range keys {
 			run.rows[string(key)] = state.Values[i]
 		}
-		run.verdict = run.judge(write, forApproval, rules.Context{
-			Position: state.Position + 1, Time: c.network.presentTime(state.Time), Member: c.profile.Name, Key: c.profile.WriterKeyNumber,
-		})
-		if len(run.lacking) == 0 {
+		by := rules.Context{Position: state.Position + 1, Time: c.network.presentTime(state.Time), Member: c.profile.Name, Key: c.profile.WriterKeyNumber}
+		if run.verdict = run.judge(write, forApproval, by); len(run.lacking) > 0 {
+			keys = append(keys, run.lacking...)
+			continue
+		}
+		// As at the leader, a refusal that rests on the clocks is not final until an entry has such a date.
+		by.Time = state.Time
+		refusal := finalDenial(run.verdict)
+		if refusal == nil || finalDenial((&dryRun{position: run.position, rows: run.rows}).judge(write, forApproval, by)) != nil {
+			return run, nil
+		} else if dated {
+			run.verdict = rules.NotNow(refusal.Rule, "%s", refusal.Reason)
 			return run, nil
 		}
-		keys = append(keys, run.lacking...)
+		c.askDate(ctx, Read{}, state.Time)
+		dated = true
 	}
+}
+
+func finalDenial(verdict error) *rules.Denial {
+	if denial, ok := errors.AsType[*rules.Denial](verdict); ok && denial.Final {
+		return denial
+	}
+	return nil
 }
 
 func (r *dryRun) judge(write entry.Write, forApproval bool, by rules.Context) (verdict error) {

@@ -257,7 +257,7 @@ func (f *fakes) handle(call *fakeCall) {
 		} else { // a node passes writes on until the leader has 50 ms of work
 			time.AfterFunc(max(0, time.Until(*f.queueEnd))-50*time.Millisecond, func() { f.change(func() { call.reply(protocol.Raw(nil)) }) })
 		}
-	case protocol.KindHello:
+	case protocol.KindHello, protocol.KindDate:
 		call.reply(protocol.Raw(nil))
 	case protocol.KindAbridge:
 		call.fail(protocol.CodeInvalid)

@@ -24,7 +24,10 @@ func (c *Client) Roster(ctx context.Context, read Read) (*governance.Roster, err
 // Proposal reads one proposal. Its content is checked against its id, so a member that got the id from
 // the proposer sees what it will vote on, whichever node answers.
 func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal, error) {
-	began := c.elapsed()
+	return withLapses(ctx, c, read, func(l *lapses) (*Proposal, error) { return c.proposal(ctx, read, id, l) })
+}
+
+func (c *Client) proposal(ctx context.Context, read Read, id string, l *lapses) (*Proposal, error) {
 	values, err := c.Get(ctx, read, governance.RosterKey, governance.ProposalKey(id))
 	if err != nil {
 		return nil, err
@@ -42,7 +45,8 @@ func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal,
 	if err != nil {
 		return nil, err
 	}
-	return explainProposal(p.At(roster, c.settledTime(read, began, values.Time)), roster), nil
+	l.now = values.Time
+	return explainProposal(l.proposal(p, roster), roster), nil
 }
 
 // ProposalUnder reads the proposal that the member has made under a reference. It returns nil if there is none.

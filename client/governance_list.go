@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 )
 
@@ -35,9 +34,12 @@ func (c *Client) Proposals(ctx context.Context, read Read) ([]*Proposal, error) 
 // ProposalPage reads the newest proposals that fit a query. They are stored by id, so it goes through all
 // of them, but it keeps no more than the page.
 func (c *Client) ProposalPage(ctx context.Context, read Read, query ProposalQuery) (*ProposalPage, error) {
+	return withLapses(ctx, c, read, func(l *lapses) (*ProposalPage, error) { return c.proposalPage(ctx, read, query, l) })
+}
+
+func (c *Client) proposalPage(ctx context.Context, read Read, query ProposalQuery, l *lapses) (*ProposalPage, error) {
 	var found *newestProposals
 	for epoch := uint64(0); ; {
-		began := c.elapsed()
 		values, err := c.Get(ctx, read, governance.RosterKey)
 		if err != nil {
 			return nil, err
@@ -50,14 +52,14 @@ func (c *Client) ProposalPage(ctx context.Context, read Read, query ProposalQuer
 		if found != nil && roster.Epoch == epoch {
 			return found.page(roster), nil
 		}
-		epoch = roster.Epoch
-		if found, err = c.scanProposals(ctx, read, query, roster, c.settledTime(read, began, values.Time)); err != nil {
+		epoch, l.now = roster.Epoch, values.Time
+		if found, err = c.scanProposals(ctx, read, query, roster, l); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (c *Client) scanProposals(ctx context.Context, read Read, query ProposalQuery, roster *governance.Roster, now entry.Time) (*newestProposals, error) {
+func (c *Client) scanProposals(ctx context.Context, read Read, query ProposalQuery, roster *governance.Roster, l *lapses) (*newestProposals, error) {
 	found := &newestProposals{ProposalQuery: query}
 	for after := []byte(nil); ; {
 		rows, err := c.Scan(ctx, read, governance.ProposalPrefix, after, 0)
@@ -69,7 +71,7 @@ func (c *Client) scanProposals(ctx context.Context, read Read, query ProposalQue
 			if err != nil {
 				return nil, err
 			}
-			found.offer(p.At(roster, now), len(row.Value))
+			found.offer(l.proposal(p, roster), len(row.Value))
 			after = row.Key
 		}
 		if !rows.More || len(rows.Rows) == 0 {

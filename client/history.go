@@ -57,6 +57,9 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 // certificate, verified. A newSize of 0 means that certificate's. The caller holds the roots, so it
 // checks the proof, with merkle.CheckConsistency.
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
+	if err := c.regainSession(ctx); err != nil {
+		return nil, nil, err
+	}
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.ConsistencyReply, error) {
 		return c.consistency(ctx, order, node, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.minSize()})
 	})
@@ -171,6 +174,9 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 		if err := entry.CheckName(query.Member); err != nil {
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
+	}
+	if err := c.regainSession(ctx); err != nil {
+		return nil, err
 	}
 	return inOneEra(c, func(order *receipt.Trust) (*Span, error) { return c.span(ctx, order, query, avoid) })
 }

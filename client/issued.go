@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -16,18 +16,12 @@ func (c *Client) Issued(ctx context.Context, read Read, query ListQuery) (*ListP
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.Scan(ctx, read, trade.BillKey(member+"/"), after, query.Limit)
-	if err != nil {
-		return nil, err
-	}
-	page := &ListPage{Position: rows.Position, Items: make([]Item, len(rows.Rows))}
-	for i, row := range rows.Rows {
-		if page.Items[i], err = decodeItem(row.Key, row.Value); err != nil {
-			return nil, badRow(err)
+	return withLapses(ctx, c, read, func(l *lapses) (*ListPage, error) {
+		rows, err := c.Scan(ctx, read, trade.BillKey(member+"/"), after, query.Limit)
+		if err != nil {
+			return nil, err
 		}
-		if rows.More {
-			page.Next = base64.RawURLEncoding.EncodeToString(row.Key)
-		}
-	}
-	return page, nil
+		scanned := protocol.ScanReply{Size: rows.Position + 1, Time: rows.Time, Rows: rows.Rows, More: rows.More}
+		return pageOf(&protocol.List{Member: member}, &protocol.ListReply{ScanReply: scanned}, l)
+	})
 }

@@ -69,28 +69,32 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	if query.WithDrawings && query.Kind == trade.KindCredit { // those two are all that come after the bills
 		call.Kind, call.After = 0, []byte(max(string(after), string([]byte{byte(trade.KindCredit)})))
 	}
-	reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
-		call := *call
-		call.Freshness = fresh
-		return &rowsMatter{kind: protocol.KindList, call: &call, minSize: fresh.MinSize}
+	return withLapses(ctx, c, read, func(l *lapses) (*ListPage, error) {
+		reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
+			call := *call
+			call.Freshness = fresh
+			return &rowsMatter{kind: protocol.KindList, call: &call, minSize: fresh.MinSize}
+		})
+		if err != nil {
+			return nil, err
+		}
+		return pageOf(call, &reply.ListReply, l)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return pageOf(call, &reply.ListReply, c.network.presentTime(reply.Time))
 }
 
-func pageOf(call *protocol.List, reply *protocol.ListReply, now entry.Time) (*ListPage, error) {
+// pageOf decodes and marks the items of any list.
+func pageOf(call *protocol.List, reply *protocol.ListReply, l *lapses) (*ListPage, error) {
+	l.now = reply.Time
 	page := &ListPage{Position: reply.Size - 1, Items: []Item{}}
 	for _, row := range reply.Rows {
 		item, err := decodeItem(row.Key, row.Value)
 		if err != nil {
 			return nil, badRow(err)
 		}
-		if item.Expired = item.Credit != nil && now > item.Credit.Expiry; item.Expired {
+		if item.Expired = item.Credit != nil && l.isPast(item.Credit.Expiry); item.Expired {
 			item.Summary += "; it has expired"
 		}
-		if item.Lapsed = item.Bill != nil && item.Bill.Offer.HasLapsed(now); item.Lapsed {
+		if item.Lapsed = item.Bill != nil && l.offer(&item.Bill.Offer); item.Lapsed {
 			item.Summary += "; the offer has lapsed"
 		}
 		if item.Instruction != nil {

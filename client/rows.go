@@ -30,12 +30,19 @@ type rowsMatter struct {
 
 // readRows answers the call for rows that matter makes, and moves the session to the answer.
 func (c *Client) readRows(ctx context.Context, read Read, q question, matter func(protocol.Freshness) *rowsMatter) (rowsReply, error) {
+	if read.Stale {
+		if err := c.regainSession(ctx); err != nil {
+			return rowsReply{}, err
+		}
+	}
 	reply, err := inOneEra(c, func(order *receipt.Trust) (rowsReply, error) {
 		q.order = order
 		return c.askForRows(ctx, read, q, matter(c.freshness(read)))
 	})
-	if err == nil {
+	if err == nil && read.Stale {
 		c.session.Observe(reply.Size)
+	} else if err == nil {
+		c.session.ObserveNewest(reply.Size)
 	}
 	return reply, err
 }

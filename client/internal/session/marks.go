@@ -20,6 +20,9 @@ import (
 
 const markPrefix = "in-use-"
 
+// Marks is the pattern of the marks' names.
+const Marks = markPrefix + "*"
+
 // marks is what one program knows of the marks in a session's folder. Only one goroutine at a time may use it.
 type marks struct {
 	dir    string

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // To the voters this is the same as a power cut of 20 hours, after which they must go on. Only the members' clocks tell the two apart.
@@ -97,7 +99,7 @@ func (s *stage) restartAhead(numbers ...int) {
 
 func TestMembersThatReachOnlyTheirOwnNodesHoldLedgerTime(t *testing.T) {
 	story(t, 5, func(s *stage) {
-		s.membersReach = []int{4, 5}
+		s.free, s.membersReach = true, []int{4, 5}
 		for n := 1; n <= 3; n++ {
 			s.restartAhead(n)
 			s.runFor(2 * time.Second)
@@ -190,4 +192,17 @@ func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
 			}, weather...)
 		})
 	}
+}
+
+// To the leader this looks the same as the story in which that follower lies after an outage.
+func TestMembersThatAllReachOneFollowerHoldLedgerTime(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(5 * time.Hour)
+		s.runFor(2 * time.Second)
+		s.membersReach = []int{s.leader()%3 + 1}
+		s.runFor(2 * time.Second)
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+		ahead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
+		known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", ahead, 5*time.Minute, 5*time.Hour) })
+	})
 }
