@@ -19,11 +19,14 @@ type Bill struct {
 
 // Bill reads a bill. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) {
-	bill, at, err := getDocument(ctx, c, read, trade.KindBill, id, trade.DecodeBill)
-	if err != nil {
-		return nil, err
-	}
-	return &Bill{at.Position, bill, !bill.Offer.IsZero() && bill.Offer.HasLapsed(c.network.presentTime(at.Time))}, nil
+	return withLapses(ctx, c, read, func(l *lapses) (*Bill, error) {
+		bill, at, err := getDocument(ctx, c, read, trade.KindBill, id, trade.DecodeBill)
+		if err != nil {
+			return nil, err
+		}
+		l.now = at.Time
+		return &Bill{at.Position, bill, l.offer(&bill.Offer)}, nil
+	})
 }
 
 // CheckBill returns the bill as which a file was issued, given the receipt of that issue, and the file's own state. That is

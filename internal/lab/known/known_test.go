@@ -42,7 +42,7 @@ func TestOnlyItsOwnSymptomExcusesAScript(t *testing.T) {
 		t.Skip("the scripts need Linux")
 	}
 	report := func(promises string) string {
-		return `only_lateness({"violations": dict.fromkeys("` + promises + `".split(), {"examples": ["planted"]}), "faults": {"kill": 1}}); verdict(False, "late")`
+		return `only_lateness({"violations": dict.fromkeys("` + promises + `".split(), {"count": 2, "examples": ["0:00: a narrow pipe cost an election", "planted"]}), "faults": {"kill": 1}}); verdict(False, "late")`
 	}
 	for name, c := range map[string]struct {
 		folder, script string

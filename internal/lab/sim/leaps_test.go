@@ -182,13 +182,13 @@ func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
 			}
 			story(t, 3, func(s *stage) {
 				s.membersTellTime = told
-				for step := range time.Duration(30) {
-					s.setClocks(step * 4 * time.Minute)
+				for step := range time.Duration(60) {
+					s.setClocks(step * 20 * time.Second)
 					s.runFor(300 * ms)
 					s.save(s.leader())
 				}
 				ahead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
-				s.expect(ahead <= 5*time.Minute, "ledger time is %v ahead", ahead)
+				s.expect(ahead <= 30*time.Second || told && ahead <= 5*time.Minute, "ledger time is %v ahead", ahead)
 			}, weather...)
 		})
 	}

@@ -23,7 +23,7 @@ type crossCheck struct {
 func (x *crossCheck) read(own, ledger, members entry.Time, heard bool) entry.Time {
 	x.steady = max(x.steady, ledger)
 	limit := x.limit(own, members, heard)
-	if x.held = between(limit, own); x.held <= longestStepOfWall {
+	if x.held = between(limit, own); x.held <= clockSlack {
 		x.held = 0 // as when only the members' clocks are wrong
 	}
 	return limit
@@ -31,7 +31,7 @@ func (x *crossCheck) read(own, ledger, members entry.Time, heard bool) entry.Tim
 
 // limit gives slack only past the members' clocks. Slack past the ledger's own pace would move that, and so add up.
 func (x *crossCheck) limit(offset, members entry.Time, heard bool) entry.Time {
-	if heard && between(members, offset) > longestStepOfWall {
+	if heard && between(members, offset) > clockSlack {
 		return min(offset, max(x.steady, members))
 	}
 	return offset
@@ -79,7 +79,7 @@ func (d *dater) noteInformed() {
 // wouldLeap tells whether the leader's next date is far past the time that the ledger has kept.
 func (d *dater) wouldLeap() bool {
 	k := d.clock
-	return between(k.check.steady, k.offsetOf(d.ledgerTime())) > longestStepOfWall && d.log.Time() >= undatedBefore
+	return between(k.check.steady, k.offsetOf(d.ledgerTime())) > clockSlack && d.log.Time() >= undatedBefore
 }
 
 // awaitsMembers tells whether a write must wait, since it would make a leap before the members can have told their clocks.

@@ -6,8 +6,12 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// longestStepOfWall is how far the wall clock may be set at once, and be believed at once.
-const longestStepOfWall = 5 * time.Minute
+const (
+	// clockSlack is how far honest clocks may differ.
+	clockSlack = 5 * time.Minute
+	// longestStepOfWall is how far the wall clock may go ahead in one period of the wait for a jump, and be believed at once.
+	longestStepOfWall = 30 * time.Second
+)
 
 // steadyWall checks the wall clock against the monotonic one. One bad time server can carry every voter's
 // clock off together, and no median helps then. So a jump ahead counts only once it has lasted, and
@@ -28,13 +32,16 @@ type steadyWall struct {
 //
 // A clock that was behind the ledger was wrong, as after a boot with no battery, and any setting is better.
 func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entry.Time {
-	isSmall := func(o entry.Time) bool { return max(between(s.base, o), between(o, s.believed)) <= longestStepOfWall }
-	if between(s.latest, offset).Abs() > longestStepOfWall || isSmall(s.latest) {
+	isSmall := func(o entry.Time) bool {
+		return between(s.base, o) <= longestStepOfWall && between(o, s.believed) <= clockSlack
+	}
+	if between(s.latest, offset).Abs() > clockSlack || isSmall(s.latest) {
 		s.jumpedAt = elapsed
 	}
 	s.latest = offset
-	wasSlow := between(s.believed, ledger) > longestStepOfWall
-	settled := !isSmall(offset) && elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed
+	wasSlow := between(s.believed, ledger) > clockSlack
+	caughtUp := between(s.believed, ledger) > longestStepOfWall && between(ledger, offset).Abs() <= longestStepOfWall
+	settled := !isSmall(offset) && elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed || caughtUp
 	if settled || isSmall(offset) {
 		s.believed = offset
 	}

@@ -8,8 +8,8 @@
 
 **Fix.** `steadyWall` measures from a base that moves once an hour. `crossCheck` gives its five minutes only past the members' clocks, and none past the ledger's own pace.
 
-**What is left.** All clocks together can still move ledger time by up to five minutes. That is the slack for honest clocks that differ.
+Our first fix kept the five minutes, and the find's script still failed: the first step alone moved ledger time by four. A running clock's step is now believed at once only up to 30 s, or as far as the ledger has come.
 
 **Test.** `TestSmallStepsOfAllClocksAddUp` has a case for each guard. Both fail on 0.4.0.
 
-**Cost.** While most members' clocks are over five minutes slow, ledger time keeps pace by the nodes' monotonic clocks, and so lags by any outage.
+**Cost.** If most voters' clocks are rightly set ahead by over 30 s, ledger time follows an hour later. While most members' clocks are over five minutes slow, ledger time keeps pace by the nodes' monotonic clocks, and so lags by any outage.

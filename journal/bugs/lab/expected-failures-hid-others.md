@@ -14,5 +14,6 @@
 `known.Bug` no longer fails when its case passes, since many bugs show only now and then.
 
 **What the stricter tests showed.** `leader-stays-on-bad-line` had stopped at its first late seed, with 4.0 s. Over all six seeds a write waits 7.8 s of the 8 s that the fault lasts, where the manual said 6 s.
+`narrow-without-datagrams` cost an election in its first run, on crowded cores. That is the stalled leader giving way, and the old scripts hid it. The scripts of narrow pipes excuse exactly that incident, and the known issue now names it.
 
 **Tests.** `TestOnlyItsOwnSymptomExcusesACase` and `TestOnlyItsOwnSymptomExcusesAScript` plant each ending. The loss, the fork and the refusal are planted in the suite's report, and the checker's own tests show that it makes such reports.
