@@ -186,12 +186,13 @@ func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error 
 	}
 }
 
-// checkWaypoints drops those that name a node set which this node cannot check, because it has lost
-// its state. History does without them.
+// checkWaypoints drops those that name a node set which this node cannot check, because it has lost its state.
+// It also drops those from before a recovery that do not hold: no lineage has the set of a transition that the order overtook.
+// History does without them.
 func checkWaypoints(trust *receipt.Trust, s *ledger.Stretch) (failed error) {
 	s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool {
 		err := trust.CheckCertificate(c)
-		if err != nil && !errors.Is(err, receipt.ErrUnknownSet) {
+		if err != nil && !errors.Is(err, receipt.ErrUnknownSet) && trust.EndedBy(entry.Checkpoint{Set: c.Set}) == nil {
 			failed = fmt.Errorf("its certificate for size %d: %w", c.Size, err)
 		}
 		return err != nil
