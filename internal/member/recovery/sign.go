@@ -79,7 +79,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if p.Time > s.Now.Add(clockSlack) {
 		object(RiskTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)
 	}
-	if governance.BearsDishonestMember(p.Ends()[0]) && !governance.BearsDishonestMember(p.Set) {
+	// Any of the sets may have been the last in force, since the base may have missed a handover.
+	if slices.ContainsFunc(p.Ends(), governance.BearsDishonestMember) && !governance.BearsDishonestMember(p.Set) {
 		object(RiskUnprotected, "one dishonest member could fork the ledger afterwards, since the new voters are an odd number or one member owns two")
 	}
 	return objections, nil
