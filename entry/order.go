@@ -21,11 +21,28 @@ type Base struct {
 	Size uint64
 	Edge []merkle.Hash // the roots of its largest complete subtrees, from left to right
 	// Checkpoints begins with the last one that is known to be certified, or with the genesis. Each later one follows.
+	// If they are too many, the second is a mark with a root of zeros, which stands for all up to its size.
 	Checkpoints []merkle.Prefix
 }
 
 // Certified returns the size up to which the base is known to have been committed.
 func (b Base) Certified() uint64 { return b.Checkpoints[0].Size }
+
+// Unlisted returns the size of the mark, or 0 if there is none. Up to there the members have taken the base for committed.
+func (b Base) Unlisted() uint64 {
+	if len(b.Checkpoints) > 1 && b.Checkpoints[1].Root == (merkle.Hash{}) {
+		return b.Checkpoints[1].Size
+	}
+	return 0
+}
+
+// Listed returns the checkpoints without the mark.
+func (b Base) Listed() []merkle.Prefix {
+	if b.Unlisted() > 0 {
+		return slices.Concat(b.Checkpoints[:1], b.Checkpoints[2:])
+	}
+	return b.Checkpoints
+}
 
 // Elector is a member that has a vote at the base, with its governance key.
 type Elector struct {

@@ -108,7 +108,21 @@ func (s *story) recoveryScenarios() []scenario {
 	}
 	changed := s.fork(s.middle.Size)
 	changedOrder := changed.recover(changed.nextSet("n6", "n7", "n8"), owners, s.middle)
+
+	long := s.fork(s.early.Size)
+	var certificates []*entry.Certificate
+	for long.tree.Size() < 32 {
+		long.note(fmt.Sprint("long", long.tree.Size()))
+		certificates = append(certificates, long.commit(0, false, "n1", "n2", "n3"))
+	}
+	unlisted, marked := certificates[0], certificates[1]
+	mark := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: marked.Size}}
+	longOrder := long.fork(long.tree.Size()).recover(long.nextSet("n6", "n7", "n8"), owners, append([]*entry.Certificate{s.early, mark}, certificates[2:]...)...)
 	return []scenario{
+		{name: "before-mark-of-order", order: longOrder, receipt: long.receipt(unlisted.Size-2, unlisted).Marshal()},
+		{name: "at-mark-of-order", order: longOrder, receipt: long.receipt(marked.Size-2, marked).Marshal()},
+		{name: "before-mark-dated-after-order", reason: "void", order: longOrder, receipt: fromBackup(long, s.early.Size, 1000, 1)},
+		{name: "beside-checkpoint-after-mark", reason: "void", order: longOrder, receipt: fromBackup(long, marked.Size, 0, 1)},
 		{name: "from-backup-dated-after-order", reason: "void", order: busyOrder, receipt: fromBackup(busy, 17, 1000, 1)},
 		{name: "from-backup-of-earlier-set", reason: "void", order: changedOrder, receipt: fromBackup(changed, 2, 1000, 1)},
 		{name: "from-backup-in-other-subtree", reason: "void", order: busyOrder, receipt: fromBackup(busy, 22, 0, 1)},

@@ -64,9 +64,11 @@ func (t *Trust) EndedBy(c entry.Checkpoint) *entry.Order {
 // standingUnder is what the order that has ended a checkpoint's era shows of it. o may be nil.
 func standingUnder(o *entry.Order, c entry.Checkpoint, dated entry.Time) Standing {
 	switch {
-	case o == nil || slices.Contains(o.Base.Checkpoints, merkle.Prefix{Size: c.Size, Root: c.Root}):
+	case o == nil || slices.Contains(o.Base.Listed(), merkle.Prefix{Size: c.Size, Root: c.Root}):
 		return Stands
-	case c.Size >= o.Base.Certified() || dated > o.Time: // No entry of a base is dated after its order.
+	case dated > o.Time: // No entry of a base is dated after its order.
+		return IsVoid
+	case c.Size == o.Base.Certified() || c.Size > max(o.Base.Certified(), o.Base.Unlisted()):
 		return IsVoid
 	}
 	return CannotTell // Old nodes that go on from a backup sign other roots at these sizes.

@@ -49,7 +49,7 @@ func (r *replay) recountOrder(link entry.Link) error {
 			return errors.New("the entry is not the recovery order that the lineage names")
 		}
 	}
-	for _, c := range o.Base.Checkpoints {
+	for _, c := range o.Base.Listed() {
 		if err := r.Holds(entry.Checkpoint{Size: c.Size, Root: c.Root}); err != nil && !r.tiles.gaps.has(c.Size-1) {
 			return fmt.Errorf("the recovery order lists a checkpoint that its base lacks: %w", err)
 		}

@@ -26,7 +26,6 @@ type chooser struct {
 	*replay
 	pool      *pool.Pool
 	certified map[uint64]merkle.Hash // the roots that the pool's proofs show to be committed, by size
-	committed uint64                 // the size up to which the base is what some log has committed
 	progress  Progress
 }
 
@@ -88,7 +87,8 @@ func (c *chooser) takeAll(ctx context.Context, now entry.Time) error {
 // takeCommitted replays what the logs claim to be committed, each stretch from the first log that has it. It ends at the last
 // checkpoint before an entry that is missing or not valid.
 func (c *chooser) takeCommitted(ctx context.Context) error {
-	before := c.next()
+	c.settled = true
+	defer func() { c.settled = false }()
 	for ctx.Err() == nil {
 		log, entries := c.gather()
 		if log == nil {
@@ -102,9 +102,7 @@ func (c *chooser) takeCommitted(ctx context.Context) error {
 		}
 		c.progress(c.next(), c.pool.Logs[0].Settled)
 	}
-	if c.retreat(); c.next() > before {
-		c.committed = c.next()
-	}
+	c.retreat()
 	return ctx.Err()
 }
 

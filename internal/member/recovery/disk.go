@@ -36,7 +36,7 @@ func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, 
 	}
 	defer r.machine.Close()
 	o := trust.Order()
-	for _, c := range o.Base.Checkpoints {
+	for _, c := range o.Base.Listed() {
 		r.tree.watch(c.Size)
 	}
 	if err := r.tree.begin(base.start); err != nil {
@@ -53,8 +53,8 @@ func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, 
 	} else if err := r.tree.is(o.Base); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(o.Base.Checkpoints, func(c merkle.Prefix) bool { return !r.tree.holds(c) }); i >= 0 {
-		return fmt.Errorf("the order is false, and must not be used: it lists a checkpoint of size %d that its base lacks", o.Base.Checkpoints[i].Size)
+	if err := checkListed(o.Plan, r.tree); err != nil {
+		return fmt.Errorf("the order is false, and must not be used: %w", err)
 	}
 	return r.take([][]byte{o.Entry()})
 }

@@ -43,6 +43,11 @@ func (p *Plan) Objections() []Objection {
 	if p.From > 0 {
 		objections = append(objections, Objection{Risk: RiskLoss, Reason: p.DescribeStart()})
 	}
+	if unlisted := p.Base.Unlisted(); unlisted > 0 {
+		objections = append(objections, Objection{Risk: RiskLoss, Reason: fmt.Sprintf("no certificate in the pool shows that the entries from position %d to %d "+
+			"were committed, and the order has no room for their checkpoints. If others were saved in their place, only an anchor would show those to be void. "+
+			"Any later receipt or anchor in the pool settles that", p.Base.Certified(), unlisted-1)})
+	}
 	return objections
 }
 

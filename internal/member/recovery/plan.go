@@ -161,7 +161,7 @@ func (d *Inputs) planOn(base *candidate) (*Plan, error) {
 	if d.Signers != nil {
 		chosen = d.Signers(roster)
 	}
-	return p, cmp.Or(p.nameSigners(roster, chosen), p.fit())
+	return p, cmp.Or(p.nameSigners(roster, chosen), p.fit(base.committed))
 }
 
 // setsHeardOf returns the node sets that the pool's proofs and the earlier plans name.
@@ -182,20 +182,4 @@ func setsIn(p *pool.Pool) (sets []entry.NodeSet) {
 		}
 	}
 	return sets
-}
-
-// fit makes sure that the order is one entry even if every member signs. A receipt whose own checkpoint is left out may then pass for void.
-func (p *Plan) fit() error {
-	for {
-		o := entry.Order{Plan: p.Plan}
-		for _, e := range p.Electors {
-			o.Consents = append(o.Consents, entry.Consent{Member: e.Name})
-		}
-		if size := len(o.Entry()); size <= entry.MaxSize {
-			return nil
-		} else if len(p.Base.Checkpoints) == 1 {
-			return fmt.Errorf("the order would have %d bytes, and the limit is %d: recover with fewer nodes, and add the rest by vote", size, entry.MaxSize)
-		}
-		p.Base.Checkpoints = slices.Delete(p.Base.Checkpoints, 1, 2)
-	}
 }

@@ -29,6 +29,9 @@ type replay struct {
 	checkpoints []merkle.Prefix
 	anchored    bool // the first of those is known to be committed
 
+	committed uint64 // the size up to which the entries are what some log has committed
+	settled   bool   // so are the entries that are being taken
+
 	// Since the last checkpoint, whose tree is given, these entries have been applied. They can still be undone.
 	sealed  *merkle.Edge
 	pending [][]byte
@@ -129,13 +132,15 @@ func (r *replay) retreat() {
 
 // noteCheckpoint lists the tip, and returns its certificate if one was offered. The genesis and an order need none.
 func (r *replay) noteCheckpoint(needsNone bool) *entry.Certificate {
-	r.sealed = r.tree.Clone()
+	if r.sealed = r.tree.Clone(); r.settled {
+		r.committed = r.tree.Size()
+	}
 	certificate := r.certify(&r.tree.Edge)
 	if delete(r.offered, r.tree.Size()); certificate != nil || needsNone {
 		r.certificate, r.checkpoints, r.anchored = certificate, nil, true
 	}
 	if r.checkpoints = append(r.checkpoints, prefixOf(&r.tree.Edge)); len(r.checkpoints) > entry.MaxBaseCheckpoints {
-		r.checkpoints = slices.Delete(r.checkpoints, 1, 2)
+		r.checkpoints = shorten(r.checkpoints, r.committed)
 	}
 	return certificate
 }

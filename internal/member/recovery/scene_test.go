@@ -52,8 +52,10 @@ type scene struct {
 	time    entry.Time
 }
 
-func newScene(t *testing.T) *scene {
-	s := &scene{Consortium: governancetest.New(1, 6, 4), t: t, time: now}
+func newScene(t *testing.T) *scene { return newSceneOf(t, 6, 4) }
+
+func newSceneOf(t *testing.T, members, voters int) *scene {
+	s := &scene{Consortium: governancetest.New(1, members, voters), t: t, time: now}
 	for i := range 8 {
 		s.NewNode(fmt.Sprint("n", 5+i), s.Members[i%4].Name)
 	}

@@ -19,7 +19,7 @@ export interface Order {
   position: number;
   /** The roots of the base's largest complete subtrees. */
   edge: Uint8Array[];
-  /** The base's last certified checkpoint, and each one after it. */
+  /** The base's last certified checkpoint, and each one after it. A second with a root of zeros stands for many. */
   checkpoints: Tree[];
   lineage: Uint8Array;
   /** No entry of the base is dated later. */

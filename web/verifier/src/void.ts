@@ -34,8 +34,11 @@ export type Standing = "stands" | "void" | "cannot tell";
 
 /** What the order that has ended a checkpoint's era shows of it. `dated` is the time of any entry under it. */
 export function standingUnder(order: Order, { size, root }: Tree, dated = 0): Standing {
-  if (order.checkpoints.some((each) => each.size === size && equalBytes(each.root, root))) return "stands";
-  return size >= order.checkpoints[0]!.size || dated > order.time ? "void" : "cannot tell";
+  const [certified, second] = order.checkpoints;
+  const mark = second?.root.every((byte) => byte === 0) ? second : undefined;
+  const listed = order.checkpoints.filter((each) => each !== mark);
+  if (listed.some((each) => each.size === size && equalBytes(each.root, root))) return "stands";
+  return dated > order.time || size === certified!.size || size > (mark ?? certified!).size ? "void" : "cannot tell";
 }
 
 /**
