@@ -1,6 +1,9 @@
 package client
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 
@@ -41,7 +44,15 @@ func (c *Client) storeSeen(last merkle.Prefix) merkle.Prefix {
 	if c.options.Ephemeral || seen == last || seen.Size <= c.profile.storedSeen(present).Size {
 		return seen
 	}
-	if os.WriteFile(path+".new", protocol.JSON(seen), 0o644) != nil || os.Rename(path+".new", path) != nil {
+	// One write of a fixed length replaces the whole. A temporary file could vanish under a backup of the profile, and fail that.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if errors.Is(err, fs.ErrPermission) && os.Remove(path) == nil { // Root has used the profile.
+		file, err = os.Create(path)
+	}
+	if err != nil {
+		return last
+	}
+	if _, err = fmt.Fprintf(file, "%-127s\n", protocol.JSON(seen)); errors.Join(err, file.Close()) != nil {
 		return last
 	}
 	return seen

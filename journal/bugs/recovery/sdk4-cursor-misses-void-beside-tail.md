@@ -14,6 +14,8 @@ If the profile's checkpoint is below the certified size, the client fetches a pr
 **What I rejected.** To call the whole tail doubtful would tell back offices to undo events after a recovery that lost nothing, whenever the survivor had not stored its last certificate.
 A root inside the cursor would make gateways of 0.4.0 refuse it during an upgrade, and `feed done` has no root to add. So the profile keeps its largest checkpoint in a file.
 
+**A wrong first try.** That file was first replaced by a rename, a moment after the client's last call. A `cp -a` of the profile in another test then failed once, most likely on the temporary name. The file is now written in place.
+
 **What stays.** A reader that went past the base has no root for the tail. It is told that the tail may be void, undoes it, and gets the saved events of it again. From a bucket that was about 900 entries.
 If the discarded side of a fork reached past the certified size, the reader is refused, but nothing tells it that the fork began earlier.
 

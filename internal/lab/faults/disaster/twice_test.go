@@ -56,13 +56,13 @@ func TestMain(m *testing.M) {
 // newBucketRig gives each member a bucket, which its new voter takes over after a recovery.
 func newBucketRig(t *testing.T) (*rig, map[string]*badbucket.Bucket) {
 	buckets := map[string]*badbucket.Bucket{}
+	for _, owner := range []string{"bank1", "bank2", "bank3", "bank4"} {
+		buckets[owner] = badbucket.New(1)
+		t.Cleanup(buckets[owner].Close)
+	}
 	return loadRig(t, localnettest.Start(t, localnet.Options{
 		Nodes: 4,
 		Settings: func(s *nodedir.Settings) {
-			if buckets[s.Owner] == nil {
-				buckets[s.Owner] = badbucket.New(1)
-				t.Cleanup(buckets[s.Owner].Close)
-			}
 			if !strings.HasPrefix(s.Name, "o") {
 				s.Bucket = &nodedir.Bucket{Settings: buckets[s.Owner].Settings(), KeepBytes: 1}
 			}
