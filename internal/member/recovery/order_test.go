@@ -35,6 +35,13 @@ func (s *scene) outgrowTheOrder() (receipts []*receipt.Receipt) {
 	return receipts
 }
 
+func (s *scene) namesOf(members []int) (names []string) {
+	for _, i := range members {
+		names = append(names, s.Members[i].Name)
+	}
+	return names
+}
+
 func hasRisk(objections []recovery.Objection, risk recovery.Risk) bool {
 	return slices.ContainsFunc(objections, func(o recovery.Objection) bool { return o.Risk == risk })
 }
@@ -103,12 +110,7 @@ func TestAPlansSignersAnswerForEverySetThatALeaderCouldChoose(t *testing.T) {
 
 	tooFew, inputs := []int{0, 1, 2, 7, 8}, s.inputs(newVoters[:3])
 	check(t, s.install(plan, base, tooFew), "own 3 of the 6 voters")
-	inputs.Signers = func(*governance.Roster) (names []string) {
-		for _, i := range tooFew {
-			names = append(names, s.Members[i].Name)
-		}
-		return names
-	}
+	inputs.Signers = func(*governance.Roster) []string { return s.namesOf(tooFew) }
 	_, err := inputs.Plan(t.Context(), io.Discard)
 	check(t, err, "no order can be made")
 }

@@ -49,5 +49,5 @@ With the fix, 1,500 seeds passed in one longer run. `TestTwoDamagedLogsMakeUpFor
 **Cost.** A frame that a power cut has torn cannot be told from a damaged one. A copy of such a disk needs `--give-up`, though nothing is lost. On the node's own
 machine the platform counter settles it.
 
-**Left.** The plan does not read a bucket's pack whose index is damaged, or an export whose anchor is, and does not join the rows of several damaged states.
-It says so in each case, or refuses the source. The accounts are the planner's word, and the fingerprint does not cover them.
+**Left.** The plan [does not join the rows of several damaged states](what-a-plan-still-cannot-do.md), and says so. Damaged indexes and anchors have [a fix of their own](plan-skips-pack-with-damaged-index.md).
+The accounts are the planner's word, and the fingerprint does not cover them.

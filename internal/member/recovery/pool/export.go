@@ -1,19 +1,25 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 func (p *Pool) addExport(source *Source) error {
 	e, err := audit.OpenUnder(source.Name, p.trust)
-	if err == nil {
-		_, err = p.trust.WithAnchor(e.Anchor)
+	if errors.Is(err, receipt.ErrOtherLedger) || errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrVoid) {
+		return err
+	} else if err != nil {
+		return p.addUnanchored(source, err)
 	}
-	if err != nil {
+	if _, err = p.trust.WithAnchor(e.Anchor); err != nil {
 		return err
 	}
 	end := prefixOf(e.Anchor.Certificate)
@@ -45,4 +51,53 @@ func (e export) read(from uint64) ([][]byte, []*entry.Certificate, error) {
 		}
 	}
 	return entries, nil, err
+}
+
+// addUnanchored takes the entries of an export whose anchor is damaged or gone.
+func (p *Pool) addUnanchored(source *Source, damage error) error {
+	u, err := audit.OpenUnanchored(source.Name)
+	if err != nil {
+		return errors.Join(damage, err)
+	}
+	source.NoteDoubt(fmt.Errorf("without its anchor, nothing shows where it ended: %w", damage))
+	log := &Log{Source: source, End: u.Size(), Settled: u.Size(), reader: unanchored{u}}
+	size, _, err := log.lastRoot(0)
+	edge, unhashed := unanchored{u}.edgeAt(size)
+	if err = cmp.Or(err, unhashed); err != nil {
+		source.Note(fmt.Errorf("its end cannot be compared with the base: %w", err))
+	} else if size > 0 {
+		log.Committed = merkle.Prefix{Size: size, Root: edge.Root()}
+	}
+	log.Last = log.Committed
+	p.addLogs(log)
+	return nil
+}
+
+type unanchored struct{ *audit.Unanchored }
+
+// read stops at a gap, in which the entries are empty.
+func (u unanchored) read(from uint64) ([][]byte, []*entry.Certificate, error) {
+	entries, err := u.From(from)
+	if gap := slices.IndexFunc(entries, func(e []byte) bool { return len(e) == 0 }); gap >= 0 {
+		return entries[:gap], nil, errors.New("the export lacks it")
+	}
+	return entries, nil, err
+}
+
+// edgeAt hashes all the entries before a position.
+func (u unanchored) edgeAt(size uint64) (*merkle.Edge, error) {
+	if size > u.Size() {
+		return nil, audit.ErrNotHeld
+	}
+	edge := new(merkle.Edge)
+	for edge.Size() < size {
+		entries, _, err := u.read(edge.Size())
+		if len(entries) == 0 {
+			return nil, err
+		}
+		for _, e := range entries[:min(uint64(len(entries)), size-edge.Size())] {
+			edge.Append(merkle.LeafHash(e))
+		}
+	}
+	return edge, nil
 }

@@ -63,12 +63,13 @@ type packs struct {
 	files  []pack.Object
 	chunks chunks
 	// Of the last read, since the next one mostly follows it.
-	reader pack.Reader
-	page   *pack.Page
+	reader  pack.Reader
+	page    *pack.Page
+	scanned *scanned
 }
 
 func (p *packs) read(from uint64) (entries [][]byte, certificates []*entry.Certificate, err error) {
-	bundle, err := p.bundle(from)
+	bundle, _, err := p.bundle(from)
 	if bundle == nil {
 		return nil, nil, err
 	}
@@ -78,34 +79,50 @@ func (p *packs) read(from uint64) (entries [][]byte, certificates []*entry.Certi
 	return bundle.Entries[from-bundle.First:], certificates, nil
 }
 
-func (p *packs) bundle(position uint64) (bundle *pack.Bundle, err error) {
+// bundle also returns hashes that include the tree's edges before and after the bundle.
+func (p *packs) bundle(position uint64) (bundle *pack.Bundle, hashes pack.Hashes, err error) {
 	if p.page != nil && p.page.First <= position && position < p.page.End {
 		if bundle, err = p.reader.Bundle(p.page, position); err == nil {
-			return bundle, nil
+			return bundle, p.page.Hashes, nil
 		}
 	}
 	for _, f := range p.files {
 		if position < f.Name.First || position >= f.Name.End {
 			continue
+		} else if bundle, hashes, err = p.bundleIn(f, position); err == nil {
+			return bundle, hashes, nil
 		}
-		p.reader = pack.Reader{Layout: pack.Standard, Name: f.Name, File: chunkedFile{&p.chunks, f}, Size: f.Size}
-		if p.page, err = p.reader.Page(position); err == nil {
-			if bundle, err = p.reader.Bundle(p.page, position); err == nil {
-				return bundle, nil
-			}
-		}
-		p.page, err = nil, fmt.Errorf("%v: %w", f.Name, err)
+		err = fmt.Errorf("%v: %w", f.Name, err)
 	}
-	return nil, cmp.Or(err, errors.New("no pack has it"))
+	return nil, nil, cmp.Or(err, errors.New("no pack has it"))
+}
+
+func (p *packs) bundleIn(f pack.Object, position uint64) (*pack.Bundle, pack.Hashes, error) {
+	r := pack.Reader{Layout: pack.Standard, Name: f.Name, File: chunkedFile{&p.chunks, f}, Size: f.Size}
+	if p.scanned == nil || p.scanned.Name != f.Name {
+		if page, err := r.Page(position); err == nil {
+			p.reader, p.page = r, page
+			bundle, err := r.Bundle(page, position)
+			return bundle, page.Hashes, err
+		} else if !errors.Is(err, pack.ErrDamaged) {
+			return nil, nil, err
+		}
+	}
+	s, err := p.scan(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	bundle, err := s.bundle(position)
+	return bundle, s.hashes, err
 }
 
 // edgeAt serves any position that the packs have.
 func (p *packs) edgeAt(size uint64) (*merkle.Edge, error) {
-	bundle, err := p.bundle(size)
+	bundle, hashes, err := p.bundle(size)
 	if err != nil {
 		return nil, err
 	}
-	edge, err := merkle.EdgeAt(p.page.Hashes, bundle.First)
+	edge, err := merkle.EdgeAt(hashes, bundle.First)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// Unanchored is the entries of an export that has lost its anchor. Nothing in it is checked, so it serves only a caller that replays them.
+type Unanchored struct{ tiles *tiles }
+
+// OpenUnanchored takes the export to end with the last bundle in its folder.
+func OpenUnanchored(dir string) (*Unanchored, error) {
+	const folder = "tile/entries"
+	u := &Unanchored{&tiles{dir: dir}}
+	err := fs.WalkDir(os.DirFS(dir), folder, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return err
+		}
+		digits, width, partial := strings.Cut(strings.TrimPrefix(path, folder), ".p/")
+		name := tile{level: bundleLevel, width: tileWidth}
+		if name.index, _ = strconv.ParseUint(strings.NewReplacer("/", "", "x", "").Replace(digits), 10, 45); partial {
+			name.width, _ = strconv.Atoi(width)
+		}
+		if name.width > 0 && name.path() == path {
+			u.tiles.size = max(u.tiles.size, name.index*tileWidth+uint64(name.width))
+		}
+		return nil
+	})
+	if err == nil && u.Size() == 0 {
+		err = errors.New("it has no entries")
+	}
+	return u, err
+}
+
+// Size returns the position after the last entry.
+func (u *Unanchored) Size() uint64 { return u.tiles.size }
+
+// From returns the entries from a position below Size to the end of its bundle.
+func (u *Unanchored) From(position uint64) ([][]byte, error) {
+	entries, err := u.tiles.bundle(position / tileWidth)
+	if err != nil {
+		return nil, err
+	}
+	return entries[position%tileWidth:], nil
+}

@@ -1,0 +1,130 @@
+package recovery_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/receipt"
+)
+
+func TestAPlanReadsPacksWhoseIndexIsDamaged(t *testing.T) {
+	h := newHistory(t, 60, cargo)
+	disk := h.disk(newPath(t), 20, 59)
+	h.restart(disk) // for a second pack
+	packs := must(filepath.Glob(filepath.Join(disk, "ledger", "archive", "*.pack")))
+	backup := func(harm func(file []byte) []byte) string {
+		dir := t.TempDir()
+		for _, path := range packs {
+			check(t, os.WriteFile(filepath.Join(dir, filepath.Base(path)), harm(must(os.ReadFile(path))), 0o600), "")
+		}
+		return dir
+	}
+	sound, _, err := h.planFrom(t, backup(slices.Clone))
+	if check(t, err, ""); len(packs) < 2 {
+		t.Fatalf("the packs are %v", packs)
+	}
+	for name, harm := range map[string]func([]byte) []byte{
+		"a wrong bit": func(file []byte) []byte { return flipBit(file, len(file)-1) },
+		"a cut":       func(file []byte) []byte { return file[:len(file)-1] },
+	} {
+		plan, base, err := h.planFrom(t, backup(harm))
+		if check(t, err, ""); plan.Fingerprint() != sound.Fingerprint() || !slices.Equal(risksOf(plan), risksOf(sound)) {
+			t.Errorf("after %s the base has %d entries, and not %d: %v", name, plan.Base.Size, sound.Base.Size, plan.Objections())
+		}
+		h.checkInstalls(t, plan, base)
+	}
+}
+
+func risksOf(plan *recovery.Plan) (risks []recovery.Risk) {
+	for _, o := range plan.Objections() {
+		risks = append(risks, o.Risk)
+	}
+	return risks
+}
+
+func TestAPlanReadsAnExportWhoseAnchorIsDamaged(t *testing.T) {
+	h := newHistory(t, 140, cargo) // more than one tile
+	for name, harm := range map[string]func(path string) error{
+		"gone": os.Remove,
+		"cut":  func(path string) error { return os.Truncate(path, 100) },
+		"with another root": func(path string) error {
+			a := must(audit.ReadFile(path, receipt.ParseAnchor))
+			a.Certificate.Root[0]++
+			return os.WriteFile(path, a.Marshal(), 0o600)
+		},
+	} {
+		export := h.export(newPath(t), 139)
+		check(t, harm(filepath.Join(export, audit.AnchorFile)), "")
+		if plan, _ := h.mustKeep(139, export); !doubts(plan, export) {
+			t.Errorf("the anchor is %s, and the plan is sure where the export ended", name)
+		}
+	}
+	other := newHistory(t, 10, func(int) string { return "other" })
+	forked := other.export(newPath(t), 9)
+	h.remove(forked, audit.AnchorFile)
+	_, _, err := h.planFrom(t, h.export(newPath(t), 139), forked)
+	check(t, err, "the history has forked")
+}
+
+// Such a copy has the same bytes as one that was made earlier.
+func TestALogThatEndsInZerosAwayFromItsCounter(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	disk := h.disk(newPath(t), 20, 39)
+	h.damage(disk, 35, zeroFromBlock)
+	plan, _ := h.mustKeep(34, disk)
+	known.Bug(t, "log-of-zeros-passes-for-older", func() error {
+		if len(plan.Objections()) == 0 {
+			return known.Symptom("the base lacks five saved writes, and the plan has no objection")
+		}
+		return nil
+	})
+}
+
+func TestAPlannerThatNamesOtherSignersToEachMember(t *testing.T) {
+	s := newScene(t)
+	orderBy := func(members ...int) (fingerprint, file string) {
+		inputs := s.inputs(newVoters)
+		inputs.Signers = func(*governance.Roster) []string { return s.namesOf(members) }
+		plan, _ := s.plan(inputs)
+		return plan.Fingerprint(), string(must(recovery.MakeOrder(plan, s.signatures(plan, members))).Marshal())
+	}
+	one, first := orderBy(0, 1, 2, 3)
+	other, second := orderBy(0, 1, 2, 4)
+	known.Bug(t, "planner-names-two-lists-of-signers", func() error {
+		if one == other && first != second {
+			return known.Symptom("two orders have one fingerprint")
+		}
+		return nil
+	})
+}
+
+// Nodes that run would make one sound state of the two.
+func TestStatesThatAreDamagedInDifferentRowsPastALoss(t *testing.T) {
+	h := newHistory(t, 140, cargo)
+	var disks []string
+	for page := range 2 {
+		disk := h.disk(newPath(t), 139, 139)
+		h.damageBundle(filepath.Join(disk, "ledger", "archive"), 1)
+		table := must(filepath.Glob(filepath.Join(disk, "state", "store", "*.table")))[0]
+		h.mustKeep(139, disk)
+		check(t, os.WriteFile(table, flipBit(must(os.ReadFile(table)), page*4096+100), 0o600), "")
+		disks = append(disks, disk)
+	}
+	plan, _, err := h.planFrom(t, disks...)
+	check(t, err, "")
+	known.Bug(t, "plan-joins-no-damaged-states", func() error {
+		if plan.Base.Size == h.sizeAfter(139) {
+			return nil
+		} else if !doubts(plan, disks[0]) {
+			return errors.New("the plan drops writes, and does not say so")
+		}
+		return known.Symptom("the base ends at %d, before the lost entries", plan.Base.Size)
+	})
+}

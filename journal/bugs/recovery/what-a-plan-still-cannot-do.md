@@ -1,0 +1,15 @@
+# Three things about a recovery's plan stay open, and three more are no bugs
+
+**Found by** a review of what the fixes to plans had left, by a model. Each open one has an expected failure in `internal/member/recovery/damaged_test.go`.
+
+| open | how it shows | why it is not fixed |
+|---|---|---|
+| `plan-joins-no-damaged-states` | A range is lost, and every pooled state is damaged, each in other rows. The base ends before the range, and signers must give the disks up by name. | No fix has been tried. Running nodes join such states in `join/stitch.go`, after each has replayed its own to a common size. The pool has no such step. |
+| `log-of-zeros-passes-for-older` | The last frames of a pooled log are zeros, its counter is away, and nobody checks a later receipt. The plan lacks saved writes, and has no objection. | No fix can exist. A log's files begin as zeros, so the copy can have the very bytes that the disk had a moment earlier. |
+| `planner-names-two-lists-of-signers` | A planner sends members one plan with different lists of signers. That gives two orders with one fingerprint, whose nodes cannot work together. | Version 4 of `apply` refuses a plan with a new field, and a base may be under that version. A member's one signature serves both lists, so no check by a signer helps. |
+
+| no bug | why |
+|---|---|
+| A signer does not see an order that was installed in a node alone. | The next installation in that node refuses the rival, and a rival is promised only to be refused or exposed. The members plan again with `--replaces`, and lose nothing. |
+| A repeated `recover install` does not fill a node that has been started on an empty volume. | It says so, and the node catches up like any that has lost its disk. To fill a node that may have run would let it pass for whole. |
+| Nodes do not use the frames that they keep in `N.dropped`. | A node gives its log up only after damage, and then does not count until it has caught up. If a majority does so, writes stop, as they may without a majority. The recovery then uses the frames. |
