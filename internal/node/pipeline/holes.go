@@ -7,7 +7,11 @@ import (
 )
 
 // A replay cannot pass a hole. So until the state is on disk beyond one, memory may hold the only copy of what its
-// entries did.
+// entries did. Any pack may have a hole that the node has yet to notice, and the log keeps no second copy of it.
+
+// rushEntries is more than the store leaves unsaved, except in a rush. It then goes to disk by itself within about a second,
+// and a run for each pack would slow the drain.
+const rushEntries = 40_000
 
 // loss is a range whose loss the members have accepted, and the size at which the state on disk no longer needs it.
 type loss struct {
@@ -23,10 +27,12 @@ func (p *Pipeline) noteLosses(c *Committed) {
 	}
 }
 
-// saveBeyondHoles has the state saved beyond every hole. It tells the ledger of an accepted loss only once that
+// saveBeyondHoles has the state saved beyond every pack and hole. It tells the ledger of an accepted loss only once that
 // is done, so that no node passes for whole before.
 func (p *Pipeline) saveBeyondHoles() {
-	if holes := p.Ledger.Missing(); len(holes) > 0 {
+	if archived := p.Ledger.Archived(); archived > 0 && archived < p.State.Saved()+rushEntries {
+		p.State.SaveThrough(archived + 1)
+	} else if holes := p.Ledger.Missing(); len(holes) > 0 {
 		p.State.SaveThrough(holes[len(holes)-1].End + 1)
 	}
 	p.losses = slices.DeleteFunc(p.losses, func(l loss) bool {

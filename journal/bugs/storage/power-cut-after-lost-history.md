@@ -17,7 +17,7 @@ The state also goes to disk 10 s after a change, since damage can lie unnoticed.
 
 **Cost.** Below about 3,000 entries a second the store writes a small table every 10 s, and so merges more often than before. No format changes.
 
-**What is left.** If every copy of an entry is destroyed within 10 s of its commit, and every node dies before it has noticed, the entry and its rows are gone.
+**What was left,** until [the state was saved with each pack](ops5-unnoticed-loss-ends-ledger.md). If every copy of an entry is destroyed within 10 s of its commit, and every node dies before it has noticed, the entry and its rows are gone.
 
 **Wrong turns.** The first process test waited a minute on each node, for a read that can never be answered.
 
