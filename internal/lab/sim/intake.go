@@ -83,7 +83,7 @@ func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []
 	for _, v := range m.Verdicts {
 		p.named[v.ID] = m.At
 	}
-	p.desk.Hear(now.Elapsed, m)
+	p.desk.Hear(now.Elapsed, from, m)
 	if !p.readsHang || len(m.Forwards) == 0 {
 		w.enqueue(p, from, m.Forwards)
 		return

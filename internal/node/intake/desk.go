@@ -155,8 +155,12 @@ func (d *Desk) Done(b *Batch) {
 	b.line.held, d.held = b.line.held-b.weight, d.held-b.weight
 }
 
-// Hear takes a message's verdicts and its excerpt.
-func (d *Desk) Hear(now time.Duration, m *Message) {
+// Hear takes a message's verdicts and its excerpt. Only the node that has been sent the copies in flight may say what
+// became of them: any other could guess their ids.
+func (d *Desk) Hear(now time.Duration, from string, m *Message) {
+	if from != d.leader {
+		return
+	}
 	if m.Excerpt != nil {
 		d.excerpts = append(d.excerpts, m.Excerpt)
 	}

@@ -58,7 +58,7 @@ func (s *stage) accept(line string, writes int) *Batch {
 }
 
 func (s *stage) answer(id uint64, fate Fate, at Point) {
-	s.Hear(s.now, &Message{Verdicts: []Verdict{{ID: id, Fate: fate}}, At: at})
+	s.Hear(s.now, s.status.Chosen, &Message{Verdicts: []Verdict{{ID: id, Fate: fate}}, At: at})
 }
 
 // expect requires that so many copies leave, and that batches finish with these fates.
@@ -105,6 +105,19 @@ func TestAVerdictWaitsForItsVeryRootEntry(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyTheNodeThatWasSentACopyMayJudgeIt(t *testing.T) {
+	s := newStage(t)
+	b, committed := s.accept("bank1", 1), Point{1, 2, merkle.Hash{2}}
+	s.expect(1)
+	for _, fate := range []Fate{Judged, Busy, NoLeader} {
+		s.Hear(s.now, "n3", &Message{Verdicts: []Verdict{{ID: b.ID, Fate: fate}}, At: committed})
+		s.now += 2 * retryAfter
+		s.expect(0)
+	}
+	s.answer(b.ID, Judged, committed)
+	s.expect(0, Judged)
 }
 
 func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {

@@ -144,7 +144,7 @@ func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 	s.answer(named.ID, Judged, at)
 	hear := func(set uint64) {
 		certificate := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 9, Set: set}}
-		s.Hear(s.now, &Message{Excerpt: &Excerpt{Certificate: certificate, ids: []uint64{named.ID, unjudged.ID}}})
+		s.Hear(s.now, "n1", &Message{Excerpt: &Excerpt{Certificate: certificate, ids: []uint64{named.ID, unjudged.ID}}})
 	}
 	hear(1) // a set of which this node could not tell its client
 	s.expect(0)

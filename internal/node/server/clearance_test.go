@@ -89,7 +89,7 @@ func TestClearanceComesOnceAsABatchLeavesForTheLeader(t *testing.T) {
 			c.offer(clearance+1, intake.MaxBatchWrites)
 		}
 		c.expect("while the leader has enough of this member's", 1, 2)
-		c.sendVerdicts(c.Name, &intake.Message{Verdicts: []intake.Verdict{{ID: c.sent[0].ID}}, At: intake.Point{Term: 1, Size: 9}})
+		c.hearVerdicts(c.desk.status.Chosen, &intake.Message{Verdicts: []intake.Verdict{{ID: c.sent[0].ID}}, At: intake.Point{Term: 1, Size: 9}})
 		c.expect("at a verdict that has yet to commit", 3)
 		c.Relinked("n1")
 		if c.expect("as batches are sent again"); len(c.sent) != 5 {

@@ -204,7 +204,7 @@ func (s *Server) workDesk(tell func(now time.Duration)) (enqueued bool) {
 		}
 		enqueued = true
 		if busy := s.enqueue(s.Name, effects.Send); len(busy) > 0 {
-			d.Hear(now, &intake.Message{Verdicts: busy})
+			d.Hear(now, s.Name, &intake.Message{Verdicts: busy})
 		}
 	}
 	return enqueued
@@ -233,15 +233,19 @@ func (s *Server) Forwarded(from string, frame []byte) error {
 		s.arrived()
 	}
 	if len(m.Verdicts) > 0 || m.Excerpt != nil {
-		s.sendVerdicts(s.Name, m)
+		s.hearVerdicts(from, m)
 	}
 	return nil
+}
+
+func (s *Server) hearVerdicts(from string, m *intake.Message) {
+	s.atDesk(func(now time.Duration) { s.desk.Hear(now, from, m) })
 }
 
 // sendVerdicts gives verdicts to a node's desk, which may be this node's own.
 func (s *Server) sendVerdicts(to string, m *intake.Message) {
 	if to == s.Name {
-		s.atDesk(func(now time.Duration) { s.desk.Hear(now, m) })
+		s.hearVerdicts(s.Name, m)
 	} else {
 		s.Pipeline.Mesh.Send(to, peer.Forward, m.Append)
 	}
