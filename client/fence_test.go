@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -47,5 +48,58 @@ func TestAFenceCoversAStrayThatExpiresLaterThanANewRequest(t *testing.T) {
 				t.Error("the first write was saved after the second")
 			}
 		})
+	})
+}
+
+// Each write but the last times out while an old leader holds its request. All but the first are fences themselves.
+func TestAWriteThatTimedOutIsNeverSavedBehindALaterOneOnItsKey(t *testing.T) {
+	for _, timeout := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+		bubble.Run(t, func(t *testing.T) {
+			nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+			answer := func(call *fakeCall, q *entry.Request) {
+				call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
+			}
+			nodes.onWrite = answer
+			c := nodes.openShipper(client.Options{})
+			time.Sleep(time.Minute) // a leader is wary of all requests as it starts
+			save(t, c, record(0))
+
+			var strays []*entry.Request
+			nodes.change(func() { nodes.onWrite = func(_ *fakeCall, q *entry.Request) { strays = append(strays, q) } })
+			for i := range 40 {
+				_, err := c.Write(within(t, timeout), numbered("key", i))
+				if e, _ := errors.AsType[*client.Error](err); !e.MayBeSaved || e.Until > entry.TimeOf(time.Now().Add(protocol.RequestLifetime)) {
+					t.Fatalf("at %v write %d ends with %v", entry.TimeOf(time.Now()), i, err)
+				}
+			}
+			time.Sleep(100 * time.Millisecond) // the last copy arrives
+			nodes.change(func() { nodes.onWrite = answer })
+			save(t, c, numbered("key", 99))
+			nodes.change(func() {
+				for i, stray := range strays {
+					if nodes.judge(stray, nil, false).Results[0].Outcome == protocol.Saved {
+						t.Errorf("with a timeout of %v, copy %d is saved behind the last write", timeout, i)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatAnotherClientsFenceHasStoppedGoesAgainAtOnce(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+		copies := 0
+		nodes.onWrite = func(call *fakeCall, q *entry.Request) {
+			if copies++; copies == 1 {
+				nodes.judge(nodes.Request("shipper1", protocol.FenceExpiry(q.Expiry), numbered("key", 1)), nil, false)
+			}
+			call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
+		}
+		c := nodes.openShipper(client.Options{})
+		time.Sleep(time.Minute)
+		if _, took := save(t, c, numbered("key", 2)); copies < 2 || took > 500*time.Millisecond {
+			t.Errorf("the write took %v and %d copies", took, copies)
+		}
 	})
 }

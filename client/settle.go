@@ -160,7 +160,7 @@ func deny(result *protocol.Result, size uint64, expired, trusted bool) (outbox.F
 	size = max(size, result.Position+1) // a refusal may name a later state
 	unknown := result.Outcome == protocol.Unknown
 	cutShort := unknown && result.Rule == protocol.RuleCutShort
-	fate := outbox.Fate{Step: outbox.Again, Harmless: !unknown || cutShort}
+	fate := outbox.Fate{Step: outbox.Again, Harmless: !unknown || cutShort, CutShort: cutShort}
 	found := finding{cause: &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}}
 	if cutShort || result.Rule == protocol.RuleRepeatWaits {
 		found.cause.Rule = RuleBusy
@@ -172,6 +172,9 @@ func deny(result *protocol.Result, size uint64, expired, trusted bool) (outbox.F
 		}
 	case unknown && (result.Rule == protocol.RuleNoHistory || result.Rule == protocol.RuleRepeatWaits):
 		fate.Step = outbox.UsedUp
+	case unknown && found.cause.Rule != RuleBusy, expired && found.cause.Rule != "expired":
+		// It goes again, and this cause is what any write is told that runs out of time meanwhile. That has not met this rule.
+		found.cause = errorf(NotNow, RuleNoAnswer, "a node could not tell what had become of a request")
 	case !unknown && !expired:
 		if found.cause.Position = size - 1; result.Outcome == protocol.Refused {
 			found.cause.Result = Refused

@@ -35,6 +35,8 @@ type Write struct {
 	Rebuff    *Rebuff // for the owner's use
 
 	finished   bool
+	stopped    bool       // the leader may have taken its last copy for a stray, so the next must expire as late as it can
+	epoch      entry.Time // once it has been stopped, the ledger time at which the outbox's clock began
 	unanswered int        // copies that were sent, and of which no node has said that they made no entry
 	until      entry.Time // the latest expiry of any copy
 	batch      *batch     // that has it now

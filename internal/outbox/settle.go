@@ -6,6 +6,7 @@ import "time"
 type Fate struct {
 	Step     Step
 	Harmless bool // this copy has made no entry, and never will
+	CutShort bool // the leader has not judged it
 }
 
 // Step is what happens to a write next.
@@ -55,6 +56,7 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 			o.precedence.leave(w)
 			repeats = append(repeats, w)
 		default:
+			w.stopped = fates[i].CutShort && len(again) == 0 && !f.follows // any other may only have waited for an earlier write
 			again = append(again, w)
 		}
 		if !ended {

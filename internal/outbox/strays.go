@@ -8,12 +8,19 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// strays remembers the writes that have ended while a copy of them may still be saved. A write that was behind one of them in
-// such a copy goes again only in a fence, which keeps that copy from saving anything behind it.
+// strays remembers the writes that have ended while a copy of them may still be saved. Two kinds of write then leave only in a
+// fence, which keeps that copy from saving anything behind them: those that were behind it in its request, and all later ones
+// on its subjects.
 type strays struct {
 	until   entry.Time            // the latest expiry of any such copy
-	byBody  map[uint64]entry.Time // the same for each write, since a later call may repeat it
+	byHash  map[uint64]entry.Time // the same for each subject, and for each body, since a later call may repeat it
 	sweepAt int
+	// fence is the latest expiry of a fence on a stray's subject. None expires earlier than the one before it, or that one
+	// would have it taken for a stray.
+	fence entry.Time
+	// renewed is the expiry with which a write has last gone again because the leader may have taken it for a stray.
+	// No request expires earlier, or each of a backlog would have to be stopped in turn.
+	renewed entry.Time
 }
 
 // mayLive tells whether a copy may yet be saved. It allows for a next leader whose clock is behind.
@@ -21,33 +28,45 @@ func mayLive(expiry, now entry.Time) bool { return now <= expiry.Add(protocol.Re
 
 // note takes a write that has ended while a copy has had no answer.
 func (s *strays) note(w *Write) {
-	if s.byBody == nil {
-		s.byBody = map[uint64]entry.Time{}
+	if s.byHash == nil {
+		s.byHash = map[uint64]entry.Time{}
 	}
-	hash := maphash.Bytes(hashSeed, w.Body)
-	s.until, s.byBody[hash] = max(s.until, w.until), max(s.byBody[hash], w.until)
+	body := maphash.Bytes(hashSeed, w.Body)
+	s.until, s.byHash[body] = max(s.until, w.until), max(s.byHash[body], w.until)
+	for _, at := range w.touches {
+		s.byHash[at.subject] = max(s.byHash[at.subject], w.until)
+	}
 }
 
 // expiry returns that of a request of these writes, which is about the wanted one unless the request must be a fence.
-// A fence holds up every request that shares a write with it and expires no later, so it expires as early as it can.
+// A fence holds up other requests that share a write or a subject with it and expire earlier, so it expires as early as it can.
 func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
-	plain := protocol.PlainExpiry(wanted)
+	wanted = max(wanted, s.renewed)
+	earliest, latest := max(now.Add(protocol.RequestLifetime/3), s.renewed), now.Add(protocol.RequestLifetime)
 	if !mayLive(s.until, now) {
-		s.byBody, s.sweepAt = nil, 0
-		return plain
+		s.byHash, s.sweepAt, s.fence = nil, 0, 0
+		return protocol.PlainExpiry(wanted)
 	}
-	if len(s.byBody) > s.sweepAt {
-		maps.DeleteFunc(s.byBody, func(_ uint64, until entry.Time) bool { return !mayLive(until, now) })
-		s.sweepAt = 2 * len(s.byBody)
+	if len(s.byHash) > s.sweepAt {
+		maps.DeleteFunc(s.byHash, func(_ uint64, until entry.Time) bool { return !mayLive(until, now) })
+		s.sweepAt = 2 * len(s.byHash)
 	}
-	var covered entry.Time
+	var covered, passed entry.Time // the latest expiry of a copy of these writes, and of a stray on their subjects
 	for _, w := range writes {
-		if covered = max(covered, s.byBody[maphash.Bytes(hashSeed, w.Body)]); w.unanswered > 0 {
+		if covered = max(covered, s.byHash[maphash.Bytes(hashSeed, w.Body)]); w.unanswered > 0 {
 			covered = max(covered, w.until)
 		}
+		for _, at := range w.touches {
+			passed = max(passed, s.byHash[at.subject])
+		}
 	}
-	if covered == 0 {
-		return plain
+	fence := protocol.FenceExpiry(max(covered, protocol.PlainExpiry(earliest)))
+	switch {
+	case passed > 0:
+		s.fence = max(s.fence, fence, protocol.FenceAfter(passed, latest))
+		return s.fence
+	case covered > 0:
+		return fence
 	}
-	return protocol.FenceExpiry(max(covered, now.Add(protocol.RequestLifetime/3)))
+	return protocol.PlainExpiry(wanted)
 }

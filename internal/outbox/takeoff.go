@@ -220,6 +220,12 @@ func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
 	o.precedence.stirBehind(&f.batch)
 	// The expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime.
 	wanted := ledgerTime.Add(protocol.RequestLifetime - min(now-f.began, protocol.RequestLifetime/3))
+	for _, w := range f.Writes {
+		if w.stopped { // Its expiry must come to pass the fence's, even while ledger time waits for the clocks.
+			w.epoch = max(w.epoch, ledgerTime.Add(-now))
+			o.strays.renewed = max(o.strays.renewed, w.epoch.Add(now+protocol.RequestLifetime))
+		}
+	}
 	f.Expiry = o.strays.expiry(f.Writes, wanted, ledgerTime)
 	for _, w := range f.Writes {
 		w.unanswered, w.until = w.unanswered+1, max(w.until, f.Expiry)

@@ -9,26 +9,47 @@ import (
 // RequestLifetime is the longest, in ledger time, that the SDK lets a request live.
 const RequestLifetime = 30 * time.Second
 
-// A client may give a write up while a copy of its request is under way, and go on with the later writes. That stray copy
+// A client may give a write up while a copy of its request is under way, and go on with later writes. That stray copy
 // must not save the write behind them. So the request that goes on is a fence: it tells every future leader to look out for
 // the member's requests that expire no later than itself.
 //
 // The last digits of the expiry say so. It is signed and is kept in the entry, so every future leader sees it. Another client's
 // expiry may end in those digits by chance, which costs only time.
+//
+// A fence may become a stray too, and the next must then expire later. There are several marks, so that
+// fences can follow each other quickly without living longer than other requests.
 const (
-	expiryStep = 100 // milliseconds
-	plainMark  = 0
-	fenceMark  = 1
+	expiryStep     = 100 // milliseconds
+	firstFenceMark = 1
+	lastFenceMark  = 20
 )
 
 // PlainExpiry returns an expiry shortly before latest that is no fence. Leaders of release 0.3.0 take its digits for Hello.Fences.
 func PlainExpiry(latest entry.Time) entry.Time {
-	latest -= fenceMark
-	return latest - latest%expiryStep + plainMark
+	latest -= lastFenceMark
+	return latest - latest%expiryStep
 }
 
-// FenceExpiry returns the expiry of a fence that covers a request of the same client with the given one.
-func FenceExpiry(covered entry.Time) entry.Time { return covered - covered%expiryStep + fenceMark }
+// FenceExpiry returns the earliest expiry of a fence that covers a request of the same client with the given one.
+func FenceExpiry(covered entry.Time) entry.Time {
+	switch mark := covered % expiryStep; {
+	case mark < firstFenceMark:
+		return covered - mark + firstFenceMark
+	case mark > lastFenceMark:
+		return covered - mark + expiryStep + firstFenceMark
+	}
+	return covered
+}
+
+// FenceAfter returns the expiry of a fence that outlives a stray. If there is room for it up to latest, it has the first
+// mark, which is the only one that leaders of release 0.4.0 know.
+func FenceAfter(stray, latest entry.Time) entry.Time {
+	next := FenceExpiry(stray + 1)
+	if first := next - next%expiryStep + expiryStep + firstFenceMark; next%expiryStep != firstFenceMark && first <= latest {
+		return first
+	}
+	return next
+}
 
 // IsFence tells whether a request with this expiry is a fence.
-func IsFence(expiry entry.Time) bool { return expiry%expiryStep == fenceMark }
+func IsFence(expiry entry.Time) bool { return FenceExpiry(expiry) == expiry }

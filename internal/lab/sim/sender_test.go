@@ -167,7 +167,7 @@ func (f *flight) answered(w *world, p *process) {
 		case e.Why == intake.Earlier:
 		case e.Why == intake.Unreached || expired || e.Why == intake.NotNow && f.MayBeSaved:
 			w.count("writes sent again")
-			fates[e.Write], setback = outbox.Fate{Step: outbox.Again, Harmless: !f.MayBeSaved}, outbox.Pause
+			fates[e.Write], setback = outbox.Fate{Step: outbox.Again, Harmless: !f.MayBeSaved, CutShort: e.Why == intake.Unreached && !f.MayBeSaved}, outbox.Pause
 		case e.Why == intake.NotNow:
 			fates[e.Write] = outbox.Fate{Step: outbox.Denied, Harmless: true}
 		default:
@@ -216,7 +216,7 @@ func (w *world) isCertified(body string) bool {
 	return r != nil
 }
 
-// checkOrder demands that no write has passed an earlier one on its key, unless that one had been given up.
+// checkOrder demands that no write has passed an earlier one on its key. One that had been given up need not be saved.
 func (s *sender) checkOrder() {
 	positions, last := map[string]uint64{}, map[string]uint64{}
 	for r := s.top; r != nil; r = r.parent {
@@ -226,7 +226,7 @@ func (s *sender) checkOrder() {
 		position := positions[string(write.Body())]
 		if position > 0 && position < last[write.Document] {
 			fail("in-order", "%s is at %d, and an earlier write on %s at %d", write.Ref, position, write.Document, last[write.Document])
-		} else if write.saved {
+		} else if position > 0 {
 			last[write.Document] = position
 		}
 	}

@@ -32,7 +32,7 @@ func (m *Machine) Apply(u *Unit, tree Tree) error {
 	err := m.atomically(u.signed, func() error { return m.applyUnit(u, tree) })
 	if err == nil {
 		if u.Kind == entry.KindWrite {
-			m.fences.note(u.signed)
+			m.noteFence(u.signed)
 		}
 		m.finishUnit()
 		u.signed.release()

@@ -11,15 +11,17 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// A request may be judged many times, since answers get lost, and no copy knows of the others. Two rules keep its
+// A request may be judged many times, since answers get lost, and no copy knows of the others. Three rules keep its
 // writes in order all the same:
 //
 //  1. A write is not saved while an earlier one is "not now", since another copy may find that one valid. So wherever a
 //     write is saved, those before it are settled for good, and a client may send the rest of a request again as it is.
 //  2. A copy that may be a stray saves no write if a later one may be saved already. Its client may have ended the
 //     first, to go on with the second.
+//  3. A write is not saved if a fence of the same key, with a later expiry, has saved a write on one of its subjects. Its
+//     client may have ended it before it made the other. If it has not, it signs the write again with a later expiry.
 //
-// Either way the write is cut short, with all that follow but the repeats and those that are "not now". The client sends
+// In each case the write is cut short, with all that follow but the repeats and those that are "not now". The client sends
 // them again without the writes that have had their answer.
 //
 // Rule 2 cannot tell a stray from a request that only holds a repeat, and costs that one a second commit. So it applies
@@ -28,7 +30,7 @@ import (
 
 var errOutOfOrder = rules.NotNow("busy", "the write could be saved out of order with another of its request")
 
-// fences knows which writes have been in a fence, and so up to which expiry a request that holds one may be a stray. A fence
+// fences knows which writes and subjects have been in a fence, and so up to which expiry a request that holds one may be a stray. A fence
 // that is rolled back stays, which costs only time.
 type fences struct {
 	unseen   entry.Time // covers the fences that were saved before the machine was opened
@@ -39,7 +41,9 @@ type fences struct {
 type fenced struct {
 	latest    entry.Time            // of their expiries
 	forgotten entry.Time            // covers the writes for which byWrite has had no room
-	byWrite   map[uint64]entry.Time // see claimOf
+	byWrite   map[uint64]entry.Time // see claimOf and subjectOf
+
+	latestOnSubject, forgottenOnSubject entry.Time // the same two for the fences to which rule 3 applies
 }
 
 // maxFenced bounds what is kept for one member, at about 1 MB.
@@ -55,35 +59,46 @@ func claimOf(w *write) uint64 {
 	}{w.Document, w.Ref, w.Version})
 }
 
+// subjectOf hashes a subject as one key's. All the copies of one client's write are under the same key.
+func subjectOf(s *signed, subject uint64) uint64 {
+	return maphash.Comparable(claimSeed, [2]uint64{uint64(s.key), subject})
+}
+
 func fencesFrom(opened entry.Time) fences {
 	return fences{unseen: opened.Add(protocol.RequestLifetime), byMember: map[string]*fenced{}}
 }
 
-// note takes a request that has made entries.
-func (f *fences) note(s *signed) {
+// noteFence takes a request that has just made entries.
+func (m *Machine) noteFence(s *signed) {
 	if !protocol.IsFence(s.expiry) {
 		return
 	}
-	own := f.byMember[s.member]
+	own := m.fences.byMember[s.member]
 	if own == nil {
 		own = &fenced{byWrite: map[uint64]entry.Time{}}
-		f.byMember[strings.Clone(s.member)] = own
+		m.fences.byMember[strings.Clone(s.member)] = own
 	}
 	if len(own.byWrite) >= maxFenced {
 		if own.forget(s.date); len(own.byWrite) >= maxFenced/2 {
 			own.forget(own.latest)
 		}
 	}
-	own.latest = max(own.latest, s.expiry)
+	// No request of the SDK could outlive a fence that expires much later than its own do. That one has its mark by chance.
+	holdsSubjects := s.expiry <= m.tip.time.Add(2*protocol.RequestLifetime)
+	if own.latest = max(own.latest, s.expiry); holdsSubjects {
+		own.latestOnSubject = max(own.latestOnSubject, s.expiry)
+	}
+	hold := func(hash uint64) { own.byWrite[hash] = max(own.byWrite[hash], s.expiry) }
 	for i := range s.writes {
-		claim := claimOf(&s.writes[i])
-		own.byWrite[claim] = max(own.byWrite[claim], s.expiry)
+		if hold(claimOf(&s.writes[i])); holdsSubjects {
+			m.subjects(&s.writes[i], func(subject uint64) { hold(subjectOf(s, subject)) })
+		}
 	}
 }
 
 // forget drops the writes of the fences up to an expiry.
 func (f *fenced) forget(until entry.Time) {
-	f.forgotten = max(f.forgotten, until)
+	f.forgotten, f.forgottenOnSubject = max(f.forgotten, until), max(f.forgottenOnSubject, min(until, f.latestOnSubject))
 	maps.DeleteFunc(f.byWrite, func(_ uint64, expiry entry.Time) bool { return expiry <= until })
 }
 
@@ -102,10 +117,11 @@ func (q *sequence) lastPassed() int {
 	return 0
 }
 
-// sequence is what rule 2 knows of one request's writes.
+// sequence is what rules 2 and 3 know of one request's writes.
 type sequence struct {
 	m        *Machine
 	s        *signed
+	outlived bool              // a fence may expire later than the request, whose client sets fences
 	lastUsed int               // see lastPassed
 	last     map[uint64]int    // by subject, the last write that is used up, unless it is the request's first on it; for a client that sets no fences
 	versions map[uint64]uint64 // of documents, so that no row is read twice
@@ -113,7 +129,8 @@ type sequence struct {
 
 func (m *Machine) beginSequence(r *Request) sequence {
 	s := r.signed
-	q := sequence{m: m, s: s}
+	q, own := sequence{m: m, s: s}, m.fences.byMember[s.member]
+	q.outlived = r.Fences && (s.expiry < m.fences.unseen || own != nil && s.expiry < own.latestOnSubject)
 	if len(s.writes) > 1 {
 		if q.lastUsed = q.lastPassed(); !r.Fences {
 			q.findLastBySubject()
@@ -127,7 +144,7 @@ func (q *sequence) findLastBySubject() {
 	first := make(map[uint64]int, len(q.s.writes))
 	for i := range q.s.writes {
 		follows := false
-		q.subjects(i, func(subject uint64) {
+		q.m.subjects(&q.s.writes[i], func(subject uint64) {
 			if at, seen := first[subject]; !seen {
 				first[subject] = i
 			} else if at < i {
@@ -140,18 +157,18 @@ func (q *sequence) findLastBySubject() {
 		if q.last == nil {
 			q.last = map[uint64]int{}
 		}
-		q.subjects(i, func(subject uint64) { q.last[subject] = i })
+		q.m.subjects(&q.s.writes[i], func(subject uint64) { q.last[subject] = i })
 	}
 }
 
 // subjects visits a hash of each row that a write names. All governance has one subject.
-func (q *sequence) subjects(index int, visit func(subject uint64)) {
-	switch w := &q.s.writes[index]; {
+func (m *Machine) subjects(w *write, visit func(subject uint64)) {
+	switch {
 	case w.malformed != nil:
 	case w.Op >= entry.FirstGovernanceOp:
 		visit(0)
 	default:
-		trade.Keys(q.m.subjectRoom[:0], w.Write, func(key []byte) { visit(q.m.log.hash(key)) })
+		trade.Keys(m.subjectRoom[:0], w.Write, func(key []byte) { visit(m.log.hash(key)) })
 	}
 }
 
@@ -182,12 +199,32 @@ func (q *sequence) usedUp(index int) bool {
 	return w.Version < version
 }
 
-// mayBePassed tells whether rule 2 keeps a write from being saved.
+// mayBePassed tells whether rule 2 or 3 keeps a write from being saved.
 func (q *sequence) mayBePassed(index int) bool {
 	found := q.lastUsed > index
 	if !found && q.last != nil {
-		q.subjects(index, func(subject uint64) { found = found || q.last[subject] > index })
+		q.m.subjects(&q.s.writes[index], func(subject uint64) { found = found || q.last[subject] > index })
 	}
+	return found || q.outlived && q.isFencedOff(&q.s.writes[index])
+}
+
+// isFencedOff is rule 3.
+func (q *sequence) isFencedOff(w *write) (found bool) {
+	s, own := q.s, q.m.fences.byMember[q.s.member]
+	if s.expiry < q.m.fences.unseen || s.expiry < own.forgottenOnSubject {
+		return q.m.hasBeenWritten(w)
+	}
+	q.m.subjects(w, func(subject uint64) { found = found || s.expiry < own.byWrite[subjectOf(s, subject)] })
+	return found
+}
+
+// hasBeenWritten tells whether any entry has changed one of a write's subjects.
+func (m *Machine) hasBeenWritten(w *write) (found bool) {
+	if w.malformed != nil || w.Op >= entry.FirstGovernanceOp {
+		return true
+	}
+	defer m.txn.discard()
+	trade.Keys(nil, w.Write, func(key []byte) { found = found || m.txn.Get(key) != nil })
 	return found
 }
 

@@ -129,3 +129,25 @@ func TestAFenceHoldsAfterARestart(t *testing.T) {
 	}
 	c.expect(c.submitUntil(expiry, writes...), cutShort, "earlier 1")
 }
+
+func TestAFenceStopsTheEarlierRequestsOnItsSubjects(t *testing.T) {
+	files, expiry := vfs.NewMem(), protocol.PlainExpiry(startTime.Add(protocol.RequestLifetime))
+	add := func(key, ref string) entry.Write { return trade.AppendRecord(key, ref, nil, false) }
+	leader := newChain(t, files)
+	leader.expect(leader.submitUntil(protocol.FenceExpiry(expiry), add("k", "later")), "saved 1")
+	next := newChain(t, nil)
+	check(t, next.follow(leader.entries[1:]...))
+	for _, c := range []*chain{leader, next} {
+		c.expect(c.submitUntil(expiry, add("other", "a"), add("k", "stray")), "saved 2", cutShort)
+		c.expect(c.submitUntil(expiry, add("k", "later")), "earlier 1")
+		c.expect(c.submitUntil(protocol.FenceExpiry(expiry), add("k", "b")), "saved 3")
+		// A request that lives for an hour is no fence of the SDK's, and must not close its subject for that long.
+		c.expect(c.submitUntil(protocol.FenceExpiry(expiry+3_600_000), add("k", "c")), "saved 4")
+		c.expect(c.submitUntil(expiry+100, add("k", "d")), "saved 5")
+	}
+	leader.settle(false)
+	check(t, leader.Close())
+	leader = leader.resume(must(Open(configOn(files, leader.people))))
+	defer leader.Close()
+	leader.expect(leader.submitUntil(expiry, add("k", "stray")), cutShort)
+}

@@ -191,7 +191,7 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 	}
 	var unit *Unit
 	if saved > 0 {
-		m.fences.note(s)
+		m.noteFence(s)
 		m.finishUnit()
 		unit = m.makeEntries(r, m.outcomes, now)
 	}
