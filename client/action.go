@@ -78,13 +78,15 @@ var (
 	errNoFile    = errors.New("an issue, amendment or note needs its document")
 )
 
+// hasRule tells whether a call was denied under a rule. The rule of an unknown result only says what held the call up,
+// unless it is RuleLostEntry, which two nodes have said of that very write.
 func hasRule(err error, rule string) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Rule == rule
+	return ok && e.Rule == rule && (e.Result != Unknown || rule == RuleLostEntry)
 }
 
 // endedBy is hasRule for a rule that shows a fact, such as that a key is revoked. It takes a refusal, which is checked, or
-// the client's own finding. "Not now" and "unknown" are one node's word, under whatever rule that node names.
+// the client's own finding. "Not now" is one node's word, under whatever rule that node names.
 func endedBy(err error, rule string) bool {
 	return hasRule(err, rule) && (ResultOf(err) == Refused || ResultOf(err) == WrongCall)
 }
@@ -114,7 +116,9 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 		option(&a)
 	}
 	a.Bills = slices.Clone(a.Bills)
-	done, err := c.actions().do(context.WithValue(ctx, forWrite{}, true), &a)
+	done, err := asOneCall(context.WithValue(ctx, forWrite{}, true), func(ctx context.Context, call *wholeCall) (*Done, error) {
+		return call.actions(c).do(ctx, &a)
+	})
 	if err != nil {
 		return nil, &ActionError{Err: err, Again: a}
 	}

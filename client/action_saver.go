@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -27,12 +28,14 @@ type actionLedger interface {
 	Drawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error)
 	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
 	Instruction(ctx context.Context, read Read, id string) (*Instruction, error)
+	Roster(ctx context.Context, read Read) (*governance.Roster, error)
 	Write(ctx context.Context, write entry.Write) (*Saved, error)
 	isSaved(ctx context.Context, e *trade.Event) (bool, error)
+	referredTo(ctx context.Context, row []byte) (*Event, error)
 	savedUnder(ctx context.Context, ref string) (*Event, error)
 }
 
-func (c *Client) actions() actionSaver {
+func (*wholeCall) actions(c *Client) actionSaver {
 	return actionSaver{ledger: c, timeline: c.timeline(), profile: c.profile}
 }
 
@@ -41,13 +44,15 @@ func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {
 	if err == nil {
 		return s.doNormalized(ctx, a, id)
 	}
-	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already.
+	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already, or is filed.
 		if repeats, unknown := s.mayRepeatIssue(ctx, a, id); unknown != nil {
 			return nil, unread(a, unknown)
 		} else if repeats {
 			if done, err := s.doNormalized(ctx, a, id); !endedBy(err, trade.RuleConflict) {
 				return done, err
 			}
+		} else if filed := s.checkFiledIssue(ctx, a, id, err); filed != nil {
+			return nil, unread(a, filed)
 		}
 	}
 	return nil, &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: err.Error(), objection: err}
@@ -65,6 +70,11 @@ func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ 
 			return nil, unread(a, err)
 		}
 		e.Commitment, done.salt = done.File.Commit(s.profile.SaltSecret, id)
+	}
+	if !isNew && e.Ref != "" && e.For != "" {
+		if err := s.checkInheritedRef(ctx, e); err != nil {
+			return nil, err
+		}
 	}
 	switch e.Op {
 	case trade.OpIssueBill:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -109,9 +110,14 @@ func (c *Client) savedUnder(ctx context.Context, ref string) (*Event, error) {
 	if err != nil || rows.Values[0] == nil {
 		return nil, err
 	}
-	position, length := binary.Uvarint(rows.Values[0])
+	return c.referredTo(ctx, rows.Values[0])
+}
+
+// referredTo returns the write that a reference's row names.
+func (c *Client) referredTo(ctx context.Context, row []byte) (*Event, error) {
+	position, length := binary.Uvarint(row)
 	if length <= 0 {
-		return nil, badRow(fmt.Errorf("the row of reference %q names no position", ref))
+		return nil, badRow(errors.New("the row of a reference names no position"))
 	}
 	saved, _, err := c.provedEvent(ctx, position)
 	return saved, err

@@ -34,17 +34,20 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	if issue, err := c.verifier.Trust().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
 		d.Document = document.TransportText(parts.Document)
 	}
+	var done *Done
 	if parts.Certify {
-		done, err := c.Certify(ctx, bill.ID, WithRef(parts.Ref))
-		if err == nil {
-			bill, err = c.Bill(ctx, Read{}, bill.ID)
-		}
-		if err != nil {
+		if done, err = c.Certify(ctx, bill.ID, WithRef(parts.Ref)); err != nil {
 			return nil, nil, err
+		}
+		if bill, err = c.Bill(ctx, Read{}, bill.ID); err != nil {
+			return nil, nil, savedButUnread(ctx, done.Saved, "the bill", err)
 		}
 		d.Certification, version = new(dossier.ProofOf(done.Receipt())), done.Event.Claim.Version
 	}
 	if d.History, err = c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil }); err != nil {
+		if done != nil && ResultOf(err) == NotNow && !isLost(err) {
+			err = savedButUnread(ctx, done.Saved, "the bill's history", err)
+		}
 		return nil, nil, err
 	}
 	d.Lineage = c.Lineage().ForReceipt()

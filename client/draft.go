@@ -122,6 +122,7 @@ func (u *Unsigned) prove(cards []governance.Card) {
 }
 
 // SubmitDraft saves a draft that has been signed, and returns the receipt of its act. It needs no governance key, and is safe to repeat.
+// If another key has been quicker to approve the same version of an instruction, the receipt names that key.
 // Any member may submit the addition of a key, since the draft's own member may have no key left to connect with.
 func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err error) {
 	switch _, err := d.Describe(); {
@@ -138,17 +139,33 @@ func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err e
 		return nil, err
 	}
 	defer alone.Close()
-	for i := range d.Writes {
-		w, _ := entry.ParseWrite(d.Writes[i].Body)                                                                   // Describe has parsed it
-		if saved, err = alone.await(ctx, w, d.Request(i)); d.IsApproval() && hasRule(err, trade.RuleOtherApproval) { // another key has been quicker
-			e, _ := trade.ParseEvent(w)
-			return c.actions().fetchApproved(ctx, &e)
-		} else if err != nil {
-			return nil, draftFailure(d, err)
+	for i := range d.Writes { // all but the last are proofs of cards, which do nothing
+		w, _ := entry.ParseWrite(d.Writes[i].Body) // Describe has parsed it
+		saved, err = asOneCall(ctx, func(ctx context.Context, call *wholeCall) (*Saved, error) {
+			saved, err := alone.await(ctx, w, d.Request(i))
+			if d.IsApproval() && hasRule(err, trade.RuleOtherApproval) {
+				return call.actions(c).findQuickerApproval(ctx, w)
+			}
+			return saved, draftFailure(d, err)
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	c.Observe(saved.Position)
 	return saved, nil
+}
+
+// findQuickerApproval answers for a drafted approval whose event is saved without it. If another key has approved
+// the same version of the instruction, that is its receipt. Otherwise the draft was dead before, and stays refused.
+func (s actionSaver) findQuickerApproval(ctx context.Context, approval entry.Write) (*Saved, error) {
+	e, _ := trade.ParseEvent(approval) // Describe has parsed it
+	version := e.Approval.Version
+	saved, err := s.fetchApproved(ctx, &e)
+	if err != nil {
+		return nil, err
+	}
+	return saved, s.checkApproval(&e, saved, version)
 }
 
 // draftFailure corrects an error for a request that lives long, and that the client cannot sign again.

@@ -70,7 +70,7 @@ type Error struct {
 	Rule     string // a short name that programs can match, such as "not-holder", "busy" or "no-leader"
 	Reason   string // for people
 	Position uint64 // for a rule's answer, the last position of the state that it judged; otherwise 0
-	// MayBeSaved is set while a copy of the write has had no answer: always with Unknown, never with Refused.
+	// MayBeSaved is set while a copy of the write has had no answer, or if a call fails after one of its writes is saved: always with Unknown, never with Refused.
 	MayBeSaved bool
 	Until      entry.Time // with MayBeSaved, the ledger time after which no such copy can be saved
 
@@ -85,7 +85,9 @@ type Error struct {
 
 func (e *Error) Error() string {
 	text := e.Result.String() + ": " + e.Reason
-	if e.MayBeSaved {
+	if e.MayBeSaved && e.Until == 0 {
+		text += " (sending the same write again is safe)"
+	} else if e.MayBeSaved {
 		text += fmt.Sprintf(" (a copy that got no answer may be saved, until %v; sending the same write again is safe)", e.Until)
 	}
 	return text
@@ -103,7 +105,7 @@ func ResultOf(err error) Result {
 }
 
 func errorf(result Result, rule, format string, args ...any) *Error {
-	return &Error{Result: result, Rule: rule, Reason: fmt.Sprintf(format, args...)}
+	return &Error{Result: result, Rule: rule, Reason: fmt.Sprintf(format, args...), MayBeSaved: result == Unknown}
 }
 
 func errClosed() *Error { return errorf(NotNow, RuleClosed, "the client is closed") }

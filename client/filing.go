@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
@@ -16,24 +15,9 @@ func (s actionSaver) writeEvent(ctx context.Context, e *trade.Event, write entry
 	case hasRule(err, trade.RuleOtherApproval):
 		return s.fetchApproved(ctx, e)
 	case hasRule(err, trade.RuleNeedsApproval) && judgedNotNow(err):
-		saved, answer := s.file(ctx, e)
-		return saved, withStrays(answer, err)
+		return s.file(ctx, e)
 	}
 	return saved, err
-}
-
-// withStrays adds to the answer of a filing what the denial before it has said of copies of the write that got no answer.
-func withStrays(answer, denial error) error {
-	told, failed := errors.AsType[*Error](answer)
-	first, _ := errors.AsType[*Error](denial)
-	if !failed || !first.MayBeSaved {
-		return answer
-	}
-	both := *told
-	if both.MayBeSaved, both.Until = true, max(told.Until, first.Until); both.Result != Unknown {
-		both.Result = NotNow
-	}
-	return &both
 }
 
 // file files a write, and answers by its instruction.

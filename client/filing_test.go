@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -17,7 +18,8 @@ type filingLedger struct {
 	writes, filings int
 }
 
-func (l *filingLedger) Write(_ context.Context, w entry.Write) (*Saved, error) {
+func (l *filingLedger) Write(ctx context.Context, w entry.Write) (saved *Saved, err error) {
+	defer func() { noteOutcome(ctx, saved, err) }()
 	if l.writes++; l.writes == 1 {
 		return nil, l.denial
 	} else if w.Op == trade.OpFileInstruction {
@@ -36,7 +38,9 @@ func (l *filingLedger) isSaved(context.Context, *trade.Event) (bool, error) {
 
 func (l *filingLedger) transfer() (*Saved, *Error) {
 	e := trade.Event{Op: trade.OpTransfer, Document: "shipper1/B", Version: 1, Holder: trade.Party{Member: "bank2"}}
-	saved, err := actionSaver{ledger: l, profile: &Profile{Name: "bank1"}}.writeEvent(context.Background(), &e, e.Write())
+	saved, err := asOneCall(context.Background(), func(ctx context.Context, _ *wholeCall) (*Saved, error) {
+		return actionSaver{ledger: l, profile: &Profile{Name: "bank1"}}.writeEvent(ctx, &e, e.Write())
+	})
 	failure, _ := errors.AsType[*Error](err)
 	return saved, failure
 }
@@ -53,5 +57,39 @@ func TestAFilingTellsWhatMayHaveBecomeOfItsWrite(t *testing.T) {
 	unjudged := filingLedger{denial: &Error{Result: Unknown, Rule: trade.RuleNeedsApproval, MayBeSaved: true}}
 	if _, got := unjudged.transfer(); got != unjudged.denial || unjudged.filings > 0 {
 		t.Errorf("a write that no rule has judged gets %v, and %d filings", got, unjudged.filings)
+	}
+}
+
+func TestNoStepOfACallHidesWhatAnEarlierOneMayHaveSaved(t *testing.T) {
+	stray := &Error{Result: NotNow, Rule: trade.RuleNeedsApproval, Position: 5, MayBeSaved: true, Until: 30_000}
+	unsent, refused := errorf(NotNow, RuleNoAnswer, "the write was never sent"), &Error{Result: Refused, Position: 6}
+	for name, test := range map[string]struct {
+		first, last error
+		want        Result
+		mayBeSaved  bool
+	}{
+		"a stray, and then no time":       {stray, unsent, Unknown, true},
+		"a stray, and then a refusal":     {stray, refused, NotNow, true},
+		"a stray, and then a wrong call":  {stray, errorf(WrongCall, ruleProfile, "no"), Unknown, true},
+		"a stray, and then a full disk":   {stray, errors.New("no space"), Unknown, true},
+		"a saved write, and then no time": {nil, unsent, Unknown, true},
+		"an approved one, and no time":    {&Error{Result: NotNow, Rule: trade.RuleOtherApproval, Position: 5}, unsent, Unknown, true},
+		"a saved write, and a refusal":    {nil, refused, Refused, false},
+		"a refusal, and then no time":     {refused, unsent, NotNow, false},
+	} {
+		_, err := asOneCall(t.Context(), func(ctx context.Context, _ *wholeCall) (*Saved, error) {
+			noteOutcome(ctx, new(Saved), test.first)
+			return nil, test.last
+		})
+		if got, _ := errors.AsType[*Error](err); got.Result != test.want || got.MayBeSaved != test.mayBeSaved {
+			t.Errorf("%s: %+v", name, *got)
+		}
+	}
+}
+
+// A rotation revokes the old key first if it is told that the member has too many.
+func TestNobodyActsOnTheRuleOfAnUnknownResult(t *testing.T) {
+	if hasRule(errorf(Unknown, governance.RuleKeyCount, "gave up waiting"), governance.RuleKeyCount) {
+		t.Error("a call that ran out of time counts as denied")
 	}
 }

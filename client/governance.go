@@ -80,20 +80,15 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 			return id, nil, errorf(WrongCall, "bad-key", "%v", err)
 		}
 	}
-	saved, err = c.Write(ctx, write)
+	saved, err = asOneCall(ctx, func(ctx context.Context, _ *wholeCall) (*Saved, error) {
+		saved, err := c.Write(ctx, write)
+		if hasRule(err, governance.RuleUnprovedKeys) && len(cards) > 0 {
+			return c.proveAndWrite(ctx, cards, write)
+		}
+		return saved, err
+	})
 	if unsigned, offline := errors.AsType[*Unsigned](err); offline {
 		unsigned.prove(cards)
-	}
-	unproved, denied := errors.AsType[*Error](err)
-	if !denied || unproved.Rule != governance.RuleUnprovedKeys || len(cards) == 0 {
-		return id, saved, err
-	}
-	saved, err = c.proveAndWrite(ctx, cards, write)
-	// The proofs may let in a copy of the first try that has had no answer.
-	if failure, failed := errors.AsType[*Error](err); failed && failure.Result != Refused && unproved.MayBeSaved {
-		unsure := *failure
-		unsure.MayBeSaved, unsure.Until = true, max(failure.Until, unproved.Until)
-		err = &unsure
 	}
 	return id, saved, err
 }

@@ -60,7 +60,9 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error)
 	if c.stranded != nil {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v: mend this profile with 'tidewater member key rotate' first", c.stranded)
 	}
-	change, err := c.keys().addProfile(ctx, dir)
+	change, err := asOneCall(ctx, func(ctx context.Context, call *wholeCall) (KeyChanged, error) {
+		return call.keys(c).addProfile(ctx, dir)
+	})
 	return change, checkReceipt(change.Saved, err)
 }
 
@@ -85,7 +87,7 @@ type keyLedger interface {
 	ownMember(ctx context.Context) (member governance.Member, err error)
 }
 
-func (c *Client) keys() keyChanger {
+func (*wholeCall) keys(c *Client) keyChanger {
 	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil, c.stranded != nil}
 }
 
@@ -175,14 +177,18 @@ func (p *Profile) KeyToRotate() (number uint32) {
 
 // RotateWriterKey is ReplaceWriterKey of the profile's KeyToRotate. Each call finishes a rotation, or makes a new one.
 func (c *Client) RotateWriterKey(ctx context.Context) (KeyChanged, error) {
-	return c.keys().rotate(ctx, nil)
+	return c.rotate(ctx, nil)
 }
 
 // ReplaceWriterKey gives the client's profile a new writer key in place of the one with that number, and revokes that. A repeat
 // gives the first receipt. The old key works until the new one is safely in the profile, unless the member has as many
 // as it may. Afterwards the profile must be opened again.
 func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (KeyChanged, error) {
-	return c.keys().rotate(ctx, &old)
+	return c.rotate(ctx, &old)
+}
+
+func (c *Client) rotate(ctx context.Context, named *uint32) (KeyChanged, error) {
+	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (KeyChanged, error) { return call.keys(c).rotate(ctx, named) })
 }
 
 // rotate locks the profile, and replaces the named key or, if that is nil, the profile's KeyToRotate as it then is.
@@ -194,7 +200,7 @@ func (k keyChanger) rotate(ctx context.Context, named *uint32) (change KeyChange
 			return change, err
 		}
 		defer governing.Close()
-		return governing.keys().rotate(ctx, named)
+		return governing.rotate(ctx, named)
 	}
 	p, unlock, err := k.holdProfile(ctx)
 	if err != nil {

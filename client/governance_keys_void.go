@@ -20,9 +20,12 @@ var errKeyUnknown = errors.New("a recovery may have given that number to another
 
 // KeyToRotate is Profile.KeyToRotate, after the profile has taken back any rotation that a recovery has made void.
 func (c *Client) KeyToRotate(ctx context.Context) (uint32, error) {
-	k := c.keys()
+	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (uint32, error) { return call.keys(c).keyToRotate(ctx) })
+}
+
+func (k keyChanger) keyToRotate(ctx context.Context) (uint32, error) {
 	if !k.recovered {
-		return c.profile.KeyToRotate(), nil
+		return k.profile.KeyToRotate(), nil
 	}
 	p, unlock, err := k.holdProfile(ctx)
 	if err != nil {

@@ -153,10 +153,19 @@ func (s actionSaver) approve(ctx context.Context, in *Instruction, done *Done) (
 	if done.Saved, err = s.writeEvent(ctx, e, e.Write()); err != nil {
 		return err
 	}
-	if e.Approval == nil || e.Approval.Version != approval.Version {
-		return errorf(Refused, trade.RuleConflict, "the write is saved at position %d, but not by an approval of version %d of instruction %s", done.Position, approval.Version, in.ID)
+	if err := s.checkApproval(e, done.Saved, approval.Version); err != nil {
+		return err
 	}
 	return s.findIfLate(ctx, done)
+}
+
+// checkApproval requires that a saved event has an approval of this version of its instruction.
+func (s actionSaver) checkApproval(e *trade.Event, saved *Saved, version uint64) error {
+	if e.Approval != nil && e.Approval.Version == version {
+		return nil
+	}
+	return errorf(Refused, trade.RuleConflict, "the write is saved at position %d, but not by an approval of version %d of instruction %s",
+		saved.Position, version, trade.InstructionID(s.profile.Name, e.FiledBody()))
 }
 
 // matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.

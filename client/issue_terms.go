@@ -206,3 +206,41 @@ func (s actionSaver) mayRepeatIssue(ctx context.Context, a *Action, id string) (
 	mayBeReplaced := a.HasVersion && bill.Version > firstVoidVersion
 	return mayBeReplaced || commits(a.File) || a.File.Transport != nil && commits(a.File.Transport), nil
 }
+
+// checkFiledIssue answers for the instruction, if any, under which an issue was filed before the client had an objection
+// to it. A second key can still save that issue, so it must not be called refused.
+func (s actionSaver) checkFiledIssue(ctx context.Context, a *Action, id string, objection error) error {
+	e := a.Event
+	e.Document, e.Version = id, 0
+	var present uint64
+	switch bill, err := s.ledger.Bill(ctx, Read{}, id); {
+	case hasRule(err, trade.RuleNotFound):
+	case err != nil:
+		return err
+	case bill.State == trade.Void:
+		e.Version, present = bill.Version, bill.Version
+	default:
+		present = bill.Version
+	}
+	if a.HasVersion {
+		e.Version = a.Version
+	}
+	for _, file := range slices.Compact([]*document.Document{a.File, cmp.Or(a.File.Transport, a.File)}) {
+		e.Commitment, _ = file.Commit(s.profile.SaltSecret, id)
+		in, err := s.ledger.Instruction(ctx, Read{}, trade.InstructionID(s.profile.Name, e.FiledBody()))
+		if hasRule(err, trade.RuleNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if in.State == trade.InstructionApproved {
+			return errorf(Unknown, RuleNoAnswer, "the issue has just been approved, as instruction %s: the same call again gives its receipt", in.ID)
+		} else if e.Version < present { // another issue has used its version
+			return nil
+		}
+		filed := in.notApproved()
+		filed.Reason = fmt.Sprintf("%s; it would not be filed now (%v)", filed.Reason, objection)
+		return filed
+	}
+	return nil
+}

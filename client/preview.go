@@ -27,10 +27,11 @@ type Effect struct {
 	After  Item  `json:"after"`
 }
 
-// previewing marks the context of an action whose write must not be signed. Write returns it as an unsentError.
+// previewing marks the context of an action whose write must not be signed. Its value is the action's ForApproval.
 type previewing struct{}
 
-type unsentError struct{ write entry.Write }
+// unsentError ends an action at the write that would be saved or filed.
+type unsentError struct{ preview *Preview }
 
 func (*unsentError) Error() string { return "a preview sends nothing" }
 
@@ -40,23 +41,26 @@ func (*unsentError) Error() string { return "a preview sends nothing" }
 func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Preview, error) {
 	forApproval := a.ForApproval && trade.KindOf(a.Op) != trade.KindInstruction
 	a.ForApproval = false // so that the rules see the event, and not its filing
-	_, err := c.Do(context.WithValue(ctx, previewing{}, true), a, options...)
+	_, err := c.Do(context.WithValue(ctx, previewing{}, forApproval), a, options...)
 	unsent, ok := errors.AsType[*unsentError](err)
 	if !ok {
 		return nil, errors.Unwrap(err)
 	}
-	write := unsent.write
+	return unsent.preview, nil
+}
+
+// foretell is Write in a preview. It gives a denial as a node would, so that the action goes on from it as it does in earnest.
+func (c *Client) foretell(ctx context.Context, write entry.Write, forApproval bool) error {
 	if err := c.checkWrite(&submission{ctx: ctx}, false, len(write.Body())); err != nil {
-		return nil, err
+		return err
 	}
 	event, err := trade.ParseEvent(write)
 	if err != nil {
-		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+		return errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
-	ctx = context.WithValue(ctx, forWrite{}, true)
 	run, err := dryRunOf(ctx, c, write, forApproval)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	p := &Preview{Position: run.position, Name: trade.EventName(write.Op), Description: trade.Describe(write), Details: event, NeedsApproval: run.needsApproval, Effects: []Effect{}}
 	if earlier, used := errors.AsType[rules.Earlier](run.verdict); used {
@@ -67,9 +71,9 @@ func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Pre
 		p.Effects, err = run.effects()
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return p, nil
+	return &unsentError{p}
 }
 
 func (p *Preview) denied(denial *rules.Denial) *Error {

@@ -149,7 +149,8 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 	var shared *protocol.WriteReply
 	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
 	alone := isAlone()
-	if !alone {
+	sentAgain := !alone
+	if sentAgain {
 		shared = second.askAgain()
 		alone = shared == nil && isAlone()
 	}
@@ -167,8 +168,8 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 			fate.Step, found.judged, found.seen = outbox.Final, true, found.cause.Position+1
 		case found.cause != nil: // a wrong call, or a lost entry that may be this write
 			fate = outbox.Fate{Step: outbox.Denied, Harmless: true}
-		case alone:
-			fate, found.cause = outbox.Fate{Step: outbox.Denied, Harmless: true}, unconfirmed(refuser, "has refused the write ("+d.result.Reason+")")
+		case alone: // a node that is out of reach now may have passed the second copy on
+			fate, found.cause = outbox.Fate{Step: outbox.Denied, Harmless: !sentAgain}, unconfirmed(refuser, "has refused the write ("+d.result.Reason+")")
 		default: // a copy that went to another node may have been saved
 			fate.Step, found.cause, r.setback = outbox.Again, unconfirmed(refuser, "has refused the write"), outbox.Pause
 		}

@@ -48,8 +48,8 @@ type submission struct {
 // Write saves one write, and returns once it has verified the receipt. Concurrent writes share
 // signatures. The error is an *Error.
 func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
-	if ctx.Value(previewing{}) != nil {
-		return nil, &unsentError{write}
+	if forApproval, ok := ctx.Value(previewing{}).(bool); ok {
+		return nil, c.foretell(ctx, write, forApproval)
 	}
 	if c.options.Offline && write.Op >= entry.FirstGovernanceOp {
 		return c.draft(ctx, write)
@@ -72,6 +72,7 @@ func (c *Client) await(ctx context.Context, write entry.Write, signed *entry.Req
 		c.writer.abandon(&s.Call)
 		<-finished
 	}
+	noteOutcome(ctx, saved, failure)
 	return saved, failure
 }
 

@@ -50,14 +50,20 @@ func (a *app) billDossierCommand() *cobra.Command {
 		if _, err := readReplacedDossier(f.out, parts.Issue.Salt); err != nil {
 			return err
 		}
-		return a.writing(cmd, func(c *client.Client) error {
+		if err := tryOutput(f.out); err != nil {
+			return err
+		}
+		picked := []string{"ref", parts.Ref}
+		return a.writing(cmd, picked, func(c *client.Client) error {
 			ctx, cancel := a.bounded(cmd)
 			defer cancel()
 			d, finding, err := c.Dossier(ctx, parts)
 			if err != nil {
-				return a.failedWrite(cmd, err, "ref", parts.Ref)
+				return a.failedWrite(cmd, err, picked...)
 			}
-			if err := storeDossier(f.out, d, joinThrough(ctx, c)); err != nil {
+			if err := storeDossier(f.out, d, joinThrough(ctx, c)); err != nil && parts.Certify {
+				return a.failedWrite(cmd, savedBut(d.Certification.Position, "the dossier could not be written", err), picked...)
+			} else if err != nil {
 				return err
 			}
 			return a.printPacked(f.out, finding)

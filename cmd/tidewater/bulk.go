@@ -140,7 +140,7 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 	if b.dryRun {
 		return a.reportBulk(cmd, b, items)
 	}
-	return a.writing(cmd, func(c *client.Client) error {
+	return a.writing(cmd, nil, func(c *client.Client) error {
 		if err := b.makeReceiptFolder(); err != nil {
 			return err
 		}

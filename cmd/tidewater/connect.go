@@ -67,15 +67,16 @@ func (a *app) using(node string, work func(c *client.Client) error) error {
 	return a.usingWith(client.Options{Node: node}, work)
 }
 
-// writing is using for a write, whose work reports its own failures. If the key cannot sign, that work never begins.
-func (a *app) writing(cmd *cobra.Command, work func(c *client.Client) error) error {
+// writing is using for a write, whose work reports its own failures. If the key cannot sign, that work never begins,
+// and picked is what makes every run of the repeat the same write: see commandLine.
+func (a *app) writing(cmd *cobra.Command, picked []string, work func(c *client.Client) error) error {
 	begun := false
 	err := a.using("", func(c *client.Client) error {
 		begun = true
 		return work(c)
 	})
 	if !begun && client.ResultOf(err) == client.NotNow {
-		return a.failedWrite(cmd, err)
+		return a.failedWrite(cmd, err, picked...)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
 )
 
 func (a *app) draftCommand() *cobra.Command {
@@ -99,8 +100,11 @@ func (a *app) draftSubmitCommand() *cobra.Command {
 		if err := keepReceipt(*receipt, saved.Receipt); err != nil {
 			return err
 		}
-		does, _ := d.Describe() // it has been parsed
-		return a.print(map[string]any{"position": saved.Position, "duplicate": saved.Duplicate, "does": does}, func(w io.Writer) {
+		does, late, err := describeSubmitted(ctx, c, d, saved)
+		if err != nil {
+			return savedBut(saved.Position, "what it does could not be read", err)
+		}
+		return a.print(map[string]any{"position": saved.Position, "duplicate": saved.Duplicate, "does": does, "late": late}, func(w io.Writer) {
 			fmt.Fprintf(w, "Saved at position %d%s:\n", saved.Position, onlyIf(saved.Duplicate, " already, and counted once"))
 			writeItems(w, does)
 		})
@@ -116,6 +120,32 @@ func (a *app) draftSubmitCommand() *cobra.Command {
 		return a.failedWrite(cmd, err)
 	}
 	return cmd
+}
+
+// describeSubmitted describes a draft by the entry that is saved, which may have another key's approval. It tells too
+// whether that is an event of a late drawing.
+func describeSubmitted(ctx context.Context, c *client.Client, d *client.Draft, saved *client.Saved) (does []string, late bool, err error) {
+	if !d.IsApproval() {
+		does, err = d.Describe()
+		return does, false, err
+	}
+	event, err := client.Entry{Position: saved.Position, Bytes: saved.Receipt().Entry}.Event()
+	if err != nil {
+		return nil, false, err
+	}
+	asSaved := *d
+	asSaved.Writes = []client.DraftWrite{{Body: event.Write.Body()}}
+	if does, err = asSaved.Describe(); err != nil || event.Details.Drawing == "" {
+		return does, false, err
+	}
+	credit, number := event.Details.Document, event.Details.Drawing
+	rows, err := c.Get(ctx, client.Read{}, trade.DrawingKey(credit, number))
+	if err != nil {
+		return nil, false, err
+	}
+	drawing, err := trade.DecodeDrawing(credit, number, rows.Values[0])
+	does[0] += onlyIf(drawing.Late, client.LateNote)
+	return does, drawing.Late, err
 }
 
 func (a *app) keepDraft(d *client.Draft, path, afterwards string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -67,7 +68,11 @@ func (a *app) event(op entry.Op, use, short string) *event {
 		if err := e.prepare(args); err != nil {
 			return err
 		}
-		return a.writing(cmd, func(c *client.Client) error {
+		unsent := e.action
+		if trade.NamesRef(op) && !unsent.HasVersion {
+			unsent.Ref = cmp.Or(unsent.Ref, rand.Text())
+		}
+		return a.writing(cmd, pinned(unsent), func(c *client.Client) error {
 			ctx, cancel := a.bounded(cmd)
 			defer cancel()
 			return a.save(ctx, c, e)

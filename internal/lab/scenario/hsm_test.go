@@ -42,7 +42,8 @@ func TestAMemberKeepsItsKeysInAnHSM(t *testing.T) {
 
 	token.Pull()
 	d.script(`
-		bank1 3 record put d 4 --as server => is not present; To repeat it safely
+		bank1 3 record put d 4 --as server => is not present; To repeat it safely; --ref
+		bank1 3 bill pledge shipper1/B --as server => is not present; --attempt
 		bank1 3 member key rotate --as bank6 => is not present
 		bank1 3 member key rotate --hsm "$HSM" => is not present
 		bank1 3 member create bank7 --name bank7 --class bank --hsm "$HSM" => is not present

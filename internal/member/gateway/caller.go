@@ -104,7 +104,7 @@ func (c *call) permitAction(a *client.Action) error {
 	}
 	in, err := c.Client.Instruction(c.ctx, client.Read{}, a.Document)
 	if err != nil {
-		return err
+		return withoutVerdict(err)
 	}
 	unwritable := in.Details.CheckWriter(limits)
 	if a.Op == trade.OpFileInstruction || a.Op == trade.OpCancelInstruction && unwritable == nil {
@@ -112,10 +112,22 @@ func (c *call) permitAction(a *client.Action) error {
 	}
 	roster, err := c.Client.Roster(c.ctx, client.Read{})
 	if err != nil {
-		return err
+		return withoutVerdict(err)
 	}
 	member, _ := roster.Member(c.Client.Profile().Name)
 	return c.outOfLimits(in.Details.CheckApprover(limits, member.Controls))
+}
+
+// withoutVerdict is for the failure of a read that comes before a write. That an instruction is missing, or that the nodes
+// turn a key away, refuses the read, but the same write may be saved later.
+func withoutVerdict(err error) error {
+	cause, ok := errors.AsType[*client.Error](err)
+	if !ok || cause.Result != client.Refused || cause.Rule == trade.RuleMalformed {
+		return err
+	}
+	soft := *cause
+	soft.Result = client.NotNow
+	return &soft
 }
 
 func (c *call) outOfLimits(why error) error {

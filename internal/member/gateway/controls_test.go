@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/trade"
 )
 
 // dualControl has bank5's clerk file a transfer, and its checker approve that, through one gateway.
@@ -42,6 +43,10 @@ func (w *world) dualControl(t *testing.T) {
 	g.send(t, "/v1/bills/endorse", at(id, 1, object{"blank": true, "holder": "bank2"}), carol...).is(t, 403, "refused", "scope", "bill.transfer")
 	g.send(t, "/v1/bills/transfer", transfer, stray...).is(t, 503, "not now", "no-key", "not a profile of bank5")
 	g.offersOnly(t, "transfer *", "kind=bill&id="+id, alice...)
+	unfiled := trade.InstructionID("bank5", trade.Transfer(id, 1, trade.Party{Member: "bank2"}).Body())
+	for _, verb := range []string{"approve", "cancel", "renew"} {
+		g.send(t, "/v1/instructions/"+verb, at(unfiled, 1), bob...).is(t, 424, "not now", "not-found", "")
+	}
 	filed := g.send(t, "/v1/bills/transfer", transfer, alice...)
 	filed.is(t, 424, "not now", "awaiting-approval", "second key")
 	instruction := filed.body["instruction"].(string)
@@ -86,7 +91,7 @@ func (w *world) dualControl(t *testing.T) {
 	lines := loggedLines(t, logPath)
 	for _, want := range []string{
 		"alice 0 changeControls refused scope 0", "govern.token 0 changeControls sending  0", "bob 2 transferBill refused scope 0", "alice 1 transferBill sending  0",
-		"alice 1 transferBill not now awaiting-approval 0", fmt.Sprint("bob 2 approveInstruction saved  ", first["position"]),
+		"stray null transferBill not now no-key 0", "alice 1 transferBill not now awaiting-approval 0", fmt.Sprint("bob 2 approveInstruction saved  ", first["position"]),
 	} {
 		if !slices.Contains(lines, want) {
 			t.Errorf("the log lacks %q:\n%s", want, strings.Join(lines, "\n"))
@@ -103,7 +108,7 @@ func loggedLines(t *testing.T, path string) (lines []string) {
 	for line := range strings.Lines(string(text)) {
 		var l logLine
 		check(t, json.Unmarshal([]byte(line), &l))
-		lines = append(lines, fmt.Sprintf("%s %d %s %s %s %d", l.Token, l.Key, l.Operation, l.Result, l.Rule, l.Position))
+		lines = append(lines, fmt.Sprintf("%s %s %s %s %s %d", l.Token, mustEncode(json.Marshal(l.Key)), l.Operation, l.Result, l.Rule, l.Position))
 	}
 	return lines
 }

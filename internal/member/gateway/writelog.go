@@ -18,7 +18,7 @@ type logLine struct {
 	Time        time.Time `json:"time"`
 	Request     uint64    `json:"request"` // counted from the gateway's start
 	Token       string    `json:"token"`
-	Key         uint32    `json:"key"`
+	Key         *uint32   `json:"key,omitempty"` // none if the token has a profile of its own, which was not opened
 	From        string    `json:"from"`
 	Operation   string    `json:"operation"`
 	ID          string    `json:"id,omitempty"`
@@ -39,9 +39,11 @@ func (c *call) beginLog() {
 }
 
 func (c *call) log(result string) error {
-	c.line.Time, c.line.Result, c.line.Key = time.Now().UTC(), result, c.Client.Profile().WriterKeyNumber
+	c.line.Time, c.line.Result = time.Now().UTC(), result
 	if c.route.scope == governScope {
-		c.line.Key = c.Client.Profile().GovernanceKeyNumber
+		c.line.Key = new(c.Client.Profile().GovernanceKeyNumber)
+	} else if c.named == nil || c.named.Profile == "" || c.Client != c.Config.Client {
+		c.line.Key = new(c.Client.Profile().WriterKeyNumber)
 	}
 	return c.logFile.append(c.line.text())
 }
@@ -103,6 +105,6 @@ func (c *call) logAnswer(answer any) {
 		c.line.ID, c.line.Position, c.line.Duplicate = cmp.Or(c.line.ID, answer.ID), answer.Position, answer.Duplicate
 	}
 	if err := c.log(result); err != nil {
-		c.Log.Error("the log of writes lacks a line", "line", c.line, "error", err)
+		c.Log.Error("the log of writes lacks a line", "line", string(c.line.text()), "error", err)
 	}
 }
