@@ -152,6 +152,9 @@ func (l *Ledger) UseBucket(b Bucket) {
 // Remote returns the positions of the remote packs, in ascending order. The result must not be changed.
 func (l *Ledger) Remote() []Span { return l.archive.remotes.spans.list() }
 
+// IsRemote tells whether a position lies in a remote pack.
+func (l *Ledger) IsRemote(position uint64) bool { return l.archive.remotes.spans.has(position) }
+
 // HasSuspectPack tells whether a read has failed of a remote pack that ends after a position, and the pack has yet to be read back again.
 func (l *Ledger) HasSuspectPack(from uint64) bool {
 	r := &l.archive.remotes

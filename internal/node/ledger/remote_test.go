@@ -323,3 +323,21 @@ func checkLongReading(t *testing.T, length func(position int) int) {
 		}
 	}
 }
+
+// The keeper may drop a new full pack before tidying has retired the files from which that was made.
+func TestADroppedSegmentLeavesNoOldFileOrDraft(t *testing.T) {
+	d, b := newDriver(t, 1, vfs.NewMem(), Tiny()), newMemoryBucket()
+	d.grow(100)
+	o := b.upload(d)[1]
+	d.age()
+	span := Span{o.Name.First, o.Name.End}
+	d.put(map[string][]byte{archiveFolder + "/" + spanName(span, 1, unnamedSuffix): b.packs[o.Name][:o.Size/2]})
+	d.open()
+	d.UseBucket(b)
+	must(t, errors.Join(d.Rely(o, always, unpaced), d.tidy()))
+	for _, f := range d.archive.catalog.list(1) {
+		t.Errorf("%s is left", f.name)
+	}
+	d.reopenWith(b)
+	must(t, differs(d.Ledger, d.synced))
+}

@@ -143,7 +143,7 @@ func (l *Ledger) CheckRemote(o pack.Object, span Span, pace func(int) error) err
 
 // Rely makes a full pack in the bucket the node's copy of its segment. It reads all of the pack and checks each entry
 // against the tree, however recently that was done. Only then does it ask whether it still may. If so, it records the pack
-// durably, which closes the segment's holes, and last removes the segment's packs from the disk.
+// durably, which closes the segment's holes, and last removes the files that serve the segment from the disk.
 //
 // For a pack that is remote already, the reading ends any suspicion, whatever the answer.
 func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) error {
@@ -180,7 +180,7 @@ func (l *Ledger) makeRemote(p *remotePack) error {
 	a.setRemote(segment, p)
 	a.remotes.changed.Store(true)
 	for _, f := range a.catalog.list(segment) {
-		if !f.isPack() || !f.served.Load() {
+		if !f.served.Load() {
 			continue
 		} else if err := a.saveRemotes(); err != nil {
 			return err

@@ -198,8 +198,18 @@ func (a *archive) nextMerge(segment uint64, options Options) (Span, bool) {
 	return Span{}, false
 }
 
+// isLeftByDrop tells whether a file is a draft or an old index that serves nothing, in a segment that has a remote pack.
+func (a *archive) isLeftByDrop(f *file) bool {
+	old, frozen := f.form.(*oldForm)
+	needless := f.isUnnamed() || frozen && old.isIndex && !a.isNeededIndex(f)
+	return needless && !f.served.Load() && !f.foreign.Load() && a.remotes.spans.has(f.span.First)
+}
+
 // retire removes a file if other packs hold all that it may hold, and the disk gives that back.
 func (a *archive) retire(f *file, pace func(int) error) (removed bool, err error) {
+	if a.isLeftByDrop(f) {
+		return a.remove(f)
+	}
 	r := a.sweep()
 	// A sound pack gives way to no shorter ones, or merging would never end.
 	r.pace, r.skip = pace, func(other *file) bool {
