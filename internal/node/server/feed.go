@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -40,11 +41,9 @@ func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.Even
 		return reply, err
 	}
 	defer turn.end()
-	view := c.Pipeline.State.View()
-	defer view.Release()
-	p := &page{Server: c.Server, call: call, reply: &reply, view: view, room: call.MaxBytes, withKeys: withKeys}
+	p := &page{Server: c.Server, call: call, reply: &reply, room: call.MaxBytes, withKeys: withKeys}
 	if call.Member != "" {
-		err = p.fillFeed(committed.Size)
+		err = p.fillFeed(c.ctx, committed.Size)
 		return reply, err
 	}
 	if _, err = p.fill(min(committed.Size, call.From+uint64(call.Limit)), call.MaxBytes); err == nil {
@@ -58,7 +57,6 @@ type page struct {
 	*Server
 	call  protocol.Events
 	reply *protocol.EventsReply
-	view  state.View
 	names []string // of the member whose feed it is
 	feed  *feedindex.Feed
 	room  int // bytes
@@ -74,22 +72,40 @@ type page struct {
 // the pasts of a page's bills, and others' receipts wait for its turn.
 const maxReplayed = 1 << 15
 
+const (
+	// bucketTime ends a page that has moved on, and would have to read the bucket again. Others' receipts wait for its turn too.
+	bucketTime = turnWait / 2
+	// bucketStepBytes is how much of a remote pack is read between two looks at the time. One request brings it.
+	bucketStepBytes = 128 << 10
+)
+
 func (p *page) isFull() bool {
 	return len(p.reply.Entries) >= p.call.Limit || p.room <= 0 || p.witness.Replayed() >= maxReplayed
 }
 
 // fillFeed passes over the stretches in which the index knows of nothing for the member. It reads as much
 // as the largest page holds, however few of those entries it selects.
-func (p *page) fillFeed(size uint64) error {
-	p.names = namesOf(p.view.Roster(), p.call.Member)
-	p.feed, p.witness = p.Feeds.Feed(p.names), p.witnessOf(p.view)
-	entries, bytes := uint64(protocol.MaxEntries), protocol.MaxEntriesBytes
-	for entries > 0 && bytes > 0 && !p.isFull() {
+func (p *page) fillFeed(ctx context.Context, size uint64) error {
+	view := p.Pipeline.State.View()
+	p.names, p.witness = namesOf(view.Roster(), p.call.Member), p.witnessOf(view)
+	view.Release()
+	if p.feed = p.Feeds.Feed(p.names); p.witness != nil {
+		p.witness.WriteAt = untilDone(ctx, p.witness.WriteAt)
+	}
+	entries, bytes, began := uint64(protocol.MaxEntries), protocol.MaxEntriesBytes, time.Now()
+	for entries > 0 && bytes > 0 && !p.isFull() && ctx.Err() == nil {
 		first, end := p.feed.Next(p.reply.Next)
 		if p.reply.Next = min(first, size); first >= size {
 			break
 		}
-		read, err := p.fill(min(end, size, first+entries), bytes)
+		step := bytes
+		if l := p.Pipeline.Ledger; l.IsRemote(first) {
+			if first > p.call.From && time.Since(began) >= bucketTime {
+				break
+			}
+			end, step = min(end, first-first%l.SegmentEntries()+l.SegmentEntries()), min(bytes, bucketStepBytes)
+		}
+		read, err := p.fill(min(end, size, first+entries), step)
 		if err != nil && p.reply.Next == p.call.From {
 			return err
 		} else if err != nil {
@@ -97,7 +113,7 @@ func (p *page) fillFeed(size uint64) error {
 		}
 		entries, bytes = entries-(p.reply.Next-first), bytes-read
 	}
-	return nil
+	return ctx.Err()
 }
 
 // fill moves the reply on towards end, by about maxBytes at most, and adds the entries that the call selects.
@@ -141,7 +157,7 @@ func (p *page) selects(position uint64, stored []byte) (bool, error) {
 	} else if p.witness != nil && position < p.witness.End && p.feed.Concerns(position) {
 		return true, nil
 	}
-	return concerns(p.view, p.witness, p.names, position, stored)
+	return concerns(newestRows{p.Pipeline.State}, p.witness, p.names, position, stored)
 }
 
 // lossAfter returns the first range that ends after a position, that this node lacks, and whose loss is accepted.
@@ -169,13 +185,39 @@ func (s *Server) witnessOf(view state.View) *trade.Witness {
 	return s.Pipeline.State.Witness(view, s.Pipeline.Ledger)
 }
 
+// untilDone ends the replay of a bill's past once the caller has gone.
+func untilDone(ctx context.Context, read trade.WriteAt) trade.WriteAt {
+	return func(position uint64) (string, entry.Write, error) {
+		if err := ctx.Err(); err != nil {
+			return "", entry.Write{}, err
+		}
+		return read(position)
+	}
+}
+
+// rowSource is a state.View, or newestRows.
+type rowSource interface {
+	Get(key []byte) ([]byte, error)
+}
+
+// newestRows reads each row from the newest state. A view that was held while the ledger waits for a bucket would keep every
+// later change in memory.
+type newestRows struct{ machine *state.Machine }
+
+func (n newestRows) Get(key []byte) ([]byte, error) {
+	view := n.machine.View()
+	defer view.Release()
+	value, err := view.Get(key)
+	return slices.Clone(value), err
+}
+
 // concerns tells whether an entry belongs in the feed of the member that has these names.
-func concerns(view state.View, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
+func concerns(rows rowSource, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
 	visit := func(member string) {
 		concerned = concerned || member == trade.Anybody || slices.Contains(names, member)
 	}
-	if err = feedindex.EachConcerned(position, stored, view.Get, visit); err == nil && !concerned {
-		err = feedindex.EachWitnessed(witness, position, stored, view.Get, visit)
+	if err = feedindex.EachConcerned(position, stored, rows.Get, visit); err == nil && !concerned {
+		err = feedindex.EachWitnessed(witness, position, stored, rows.Get, visit)
 	}
 	return concerned && err == nil, err
 }
