@@ -21,10 +21,10 @@ import (
 )
 
 const (
-	// A read may take answerLimit, and a second more for each slowestBytes.
-	answerLimit  = 3 * time.Second
-	slowestBytes = 512 << 10
-	// A listing or an upload ends once it has stood still for this long.
+	// A read or an upload may take a second for each slowestBytes, besides its silence.
+	slowestBytes = 32 << 10
+	// A call ends once it has stood still for this long.
+	readSilence    = 3 * time.Second
 	listingSilence = 5 * time.Second
 	uploadSilence  = 30 * time.Second
 	// partBytes is the least that S3 allows. An upload keeps one part in memory, and has up to 10,000.
@@ -33,7 +33,10 @@ const (
 	attempts  = 3
 )
 
-var errSlow = errors.New("it did not answer in time")
+var (
+	errSlow         = errors.New("it did not answer in time")
+	errRangeIgnored = errors.New("the server, or a proxy before it, does not honour the header Range")
+)
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
@@ -51,9 +54,13 @@ func Open(s Settings, ledger entry.ID) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	direct, err := minio.DefaultTransport(server.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	b := &Bucket{credentials: s.credentials(), name: name, prefix: ledger.String() + "/", address: server.Host + "/" + name}
 	b.client.Client, err = minio.New(server.Host, &minio.Options{
-		Creds: b.credentials, Secure: server.Scheme == "https", Region: s.Region, MaxRetries: attempts,
+		Creds: b.credentials, Secure: server.Scheme == "https", Region: s.Region, MaxRetries: attempts, Transport: transport{direct},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's url: %w", err)
@@ -90,14 +97,14 @@ func (b *Bucket) List(ctx context.Context, folder string) (objects []Object, err
 // Read fills data from an offset in an object, with one request. The error is fs.ErrNotExist if the bucket says that
 // it has no such object, and io.EOF if it says that the object is too short.
 func (b *Bucket) Read(ctx context.Context, key string, data []byte, offset int64) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit+time.Duration(len(data))*time.Second/slowestBytes, errSlow)
-	defer cancel()
+	ctx, stop := whileTransferring(ctx, readSilence, int64(len(data)))
+	defer stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(data))-1); err != nil {
 		return err
 	}
 	b.reads.Add(1)
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+key, options)
+	body, info, header, err := b.client.GetObject(ctx, b.name, b.prefix+key, options)
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		return fs.ErrNotExist
@@ -108,7 +115,9 @@ func (b *Bucket) Read(ctx context.Context, key string, data []byte, offset int64
 		return b.explain(ctx, err)
 	}
 	defer body.Close()
-	if 0 <= info.Size && info.Size < int64(len(data)) {
+	if !beginsAt(header.Get("Content-Range"), offset, info.Size == int64(len(data))) {
+		return b.explain(ctx, errRangeIgnored)
+	} else if 0 <= info.Size && info.Size < int64(len(data)) {
 		return io.EOF
 	}
 	n, err := io.ReadFull(body, data)
@@ -116,13 +125,22 @@ func (b *Bucket) Read(ctx context.Context, key string, data []byte, offset int64
 	return b.explain(ctx, err)
 }
 
+// beginsAt tells whether an answer begins at the offset that was asked for. HTTP lets any server or proxy send the whole object
+// instead. Some send the range without naming it, and then only its length shows that.
+func beginsAt(contentRange string, offset int64, rightLength bool) bool {
+	if contentRange == "" {
+		return offset == 0 || rightLength
+	}
+	return strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset))
+}
+
 // Write stores an object, in the place of any that has its key.
 func (b *Bucket) Write(ctx context.Context, key string, from io.Reader, size int64) error {
-	ctx, moved, stop := whileMoving(ctx, uploadSilence)
+	ctx, stop := whileTransferring(ctx, uploadSilence, size)
 	defer stop()
 	// A bucket with a retention lock takes no object without its MD5.
 	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: uint64(max(partBytes, size/maxParts+1))}
-	if _, err := b.client.Client.PutObject(ctx, b.name, b.prefix+key, watchedReader{from, moved}, size, options); err != nil {
+	if _, err := b.client.Client.PutObject(ctx, b.name, b.prefix+key, from, size, options); err != nil {
 		return b.explain(ctx, err)
 	}
 	b.writtenBytes.Add(uint64(size))
@@ -148,23 +166,6 @@ func (b *Bucket) explain(ctx context.Context, err error) error {
 		return fmt.Errorf("the bucket refuses the credentials (%.60q): check what they allow, or %s", answer.Code, whereCredentialsGo)
 	}
 	return fmt.Errorf("the bucket fails: %.300q", err.Error())
-}
-
-// whileMoving returns a context that ends once moved has not been called for some time.
-func whileMoving(ctx context.Context, silence time.Duration) (_ context.Context, moved, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(silence, func() { cancel(errSlow) })
-	return ctx, func() { timer.Reset(silence) }, func() { timer.Stop(); cancel(nil) }
-}
-
-type watchedReader struct {
-	io.Reader
-	moved func()
-}
-
-func (w watchedReader) Read(data []byte) (int, error) {
-	defer w.moved()
-	return w.Reader.Read(data)
 }
 
 // Usage is what a Bucket has done since it was opened.

@@ -47,6 +47,8 @@ type Config struct {
 
 	// Listed returns every node that was ever admitted.
 	Listed func() []governance.Peer
+	// Roster returns the committed roster, or nil if the node has no state.
+	Roster func() *governance.Roster
 	// Census returns what the other nodes have lately said that they hold, or nil if they have yet to be asked.
 	Census func() map[string]copies.Holding
 	// Spare returns the positions that neither a restart nor a commit reads.
@@ -67,6 +69,8 @@ type Keeper struct {
 	// Run's goroutine alone uses these. They go by the first position of a segment.
 	busy     map[uint64]context.CancelFunc
 	failures map[uint64]failure
+
+	crowds map[action]*crowd // also for that goroutine alone
 }
 
 // failure is how a segment's last jobs have failed, in a row.
@@ -82,6 +86,7 @@ var errUnasked = errors.New("the bucket has yet to answer")
 // New returns a Keeper that has yet to run.
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, inventory: inventory{byFirst: map[uint64][]item{}}, busy: map[uint64]context.CancelFunc{}, failures: map[uint64]failure{}}
+	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}}
 	k.probed.Store(&probe{err: errUnasked})
 	k.planned.Store(&plan{})
 	return k
@@ -102,7 +107,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		for _, j := range p.jobs {
 			ctx, cancel := context.WithCancel(ctx)
 			k.busy[j.First] = cancel
-			running.Go(func() { ended <- outcome{j, k.do(ctx, j)} })
+			running.Go(func() { ended <- outcome{j, k.do(ctx, j), time.Since(began)} })
 		}
 		for _, cancel := range k.busy {
 			if k.probed.Load().err != nil { // An upload that hangs must not keep its worker once the bucket is back.
@@ -124,12 +129,14 @@ func (k *Keeper) Run(ctx context.Context) {
 
 type outcome struct {
 	job
-	err error
+	err  error
+	took time.Duration
 }
 
 func (k *Keeper) end(o outcome) {
 	k.busy[o.First]()
 	delete(k.busy, o.First)
+	k.crowds[o.action].end(o.pack.Size, o.took, o.err == nil)
 	f := k.failures[o.First]
 	switch {
 	case o.err == nil:
@@ -160,7 +167,20 @@ func (k *Keeper) rivals() []string {
 	return rivals(self, k.probed.Load().users, k.Listed())
 }
 
-// relies tells whether the bucket may be the node's only copy of anything.
+// lastingRivals leaves out the member's own node that this one replaces, or is replaced by. In the transition both are listed
+// as voters, but no set has both, so no majority counts their bucket twice.
+func (k *Keeper) lastingRivals() []string {
+	self, _ := k.self()
+	return slices.DeleteFunc(k.rivals(), func(name string) bool {
+		sibling := slices.ContainsFunc(k.Listed(), func(p governance.Peer) bool { return p.Name == name && p.Owner == self.Owner })
+		return sibling && !mayVoteTogether(k.Roster(), k.Name, name)
+	})
+}
+
+// goesOnRelying tells whether the packs that the node has dropped still count as its copy.
+func (k *Keeper) goesOnRelying() bool { return k.KeepBytes > 0 && !yields(k.Name, k.lastingRivals()) }
+
+// relies tells whether the bucket may become the node's only copy of anything more.
 func (k *Keeper) relies() bool { return k.KeepBytes > 0 && !yields(k.Name, k.rivals()) }
 
 // isPlentiful tells whether the voters hold a span well enough for the node to do without it on its disk.

@@ -35,6 +35,7 @@ type rig struct {
 	bucket     *badbucket.Bucket
 	othersHold atomic.Uint64
 	spareEnd   atomic.Uint64
+	stop       func()
 }
 
 func must(t *testing.T, err error) {
@@ -77,6 +78,7 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 	r.Keeper = New(Config{
 		Name: "a1", Ledger: l, Store: &Store{Bucket: client}, KeepBytes: 1, Log: slog.New(slog.DiscardHandler),
 		Listed: func() []governance.Peer { return nodes("a1 b1 c1") },
+		Roster: func() *governance.Roster { return nil },
 		Census: func() map[string]copies.Holding {
 			return map[string]copies.Holding{"b1": {Commit: r.othersHold.Load()}, "c1": {Commit: r.othersHold.Load()}}
 		},
@@ -85,8 +87,10 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 	})
 	l.UseBucket(r.Store)
 	var running sync.WaitGroup
-	running.Go(func() { r.Run(t.Context()) })
-	t.Cleanup(func() { running.Wait(); r.bucket.Close() })
+	ctx, cancel := context.WithCancel(t.Context())
+	running.Go(func() { r.Run(ctx) })
+	r.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(func() { r.stop(); r.bucket.Close() })
 	return r
 }
 

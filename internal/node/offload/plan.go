@@ -37,7 +37,7 @@ func (k *Keeper) plan() *plan {
 	p, full := &plan{resting: map[uint64]bool{}}, k.Ledger.Archived()
 	self, _ := k.self()
 	working := k.Store.down.Load() == nil && k.probed.Load().err == nil && self.Role != governance.Retired
-	relies, spare, taken, asked := k.relies(), k.Spare(), k.inventory.isTaken(), k.Census() != nil
+	relies, spare, taken, asked := k.goesOnRelying(), k.Spare(), k.inventory.isTaken(), k.Census() != nil
 	if k.probed.Load().err != nil {
 		clear(k.failures) // They were no fault of their packs.
 	}
@@ -86,7 +86,7 @@ func (k *Keeper) plan() *plan {
 		if !working || !canCheck || s.End > full || k.busy[s.First] != nil || len(k.busy)+len(p.jobs) >= workers || time.Now().Before(failed.until) {
 			continue
 		}
-		if j.failed = failed.times; k.permit(&j, asked) {
+		if j.failed = failed.times; k.permit(&j, asked) && k.crowds[j.action].admit() {
 			p.jobs = append(p.jobs, j)
 		}
 	}

@@ -47,7 +47,7 @@ func (k *Keeper) Check(causes *protocol.Causes) {
 	case p.trouble != nil:
 		causes.Add(protocol.CauseBucketFailing, "%d packs cannot be stored in its bucket or read from it: %v", len(p.resting), p.trouble)
 	}
-	if rivals := k.rivals(); len(rivals) > 0 {
+	if rivals := k.lastingRivals(); len(rivals) > 0 {
 		causes.Add(protocol.CauseBucketShared, "it shares its bucket with %.200q, and a bucket counts as the copy of one node only; give each node its own, "+
 			"and delete the objects under nodes/ of those that do not use this one",
 			strings.Join(rivals, ", "))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -24,6 +25,13 @@ func rivals(self governance.Peer, users []string, listed []governance.Peer) (nam
 		}
 	}
 	return names
+}
+
+// mayVoteTogether tells whether a present or coming set has two nodes, or the sets are unknown.
+func mayVoteTogether(roster *governance.Roster, a, b string) bool {
+	return roster == nil || slices.ContainsFunc([]*entry.NodeSet{&roster.Current, roster.Next, roster.Target}, func(set *entry.NodeSet) bool {
+		return set != nil && set.Has(a) && set.Has(b)
+	})
 }
 
 // yields tells whether a shared bucket is another node's copy. It is that of the first node by name, and the others

@@ -117,11 +117,22 @@ func (k *Keeper) scrub(ctx context.Context) {
 		piece := min(length, 1<<pack.Standard.PageHeight)
 		first := rand.Uint64N(k.Ledger.Archived()+1) / piece * piece
 		if sound, _ := k.inventory.of(first / length * length); len(sound) > 0 {
-			o := anyOf(sound)
-			err := k.Ledger.CheckRemote(o, ledger.Span{First: first, End: first + piece}, pace)
-			if err != nil && !errors.Is(err, ledger.ErrMissing) && !errors.Is(err, ledger.ErrBucketDown) {
+			if o := anyOf(sound); k.failsCheck(ctx, o, ledger.Span{First: first, End: first + piece}, pace) {
 				k.inventory.note(o, true) // It is then read again whole, or uploaded again.
 			}
 		}
 	}
+}
+
+// failsCheck tells whether a piece of a pack is damaged, or again and again unreadable while the bucket answers its probes.
+func (k *Keeper) failsCheck(ctx context.Context, o pack.Object, piece ledger.Span, pace func(int) error) bool {
+	for range maxRechecks {
+		err := k.Ledger.CheckRemote(o, piece, pace)
+		if errors.Is(err, ledger.ErrRemoteDamaged) {
+			break
+		} else if err == nil || errors.Is(err, ledger.ErrMissing) || errors.Is(err, ledger.ErrBucketDown) || !wake.Sleep(ctx, probePause) {
+			return false
+		}
+	}
+	return true
 }
