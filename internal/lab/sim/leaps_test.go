@@ -182,8 +182,8 @@ func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
 			}
 			story(t, 3, func(s *stage) {
 				s.membersTellTime = told
-				for step := range time.Duration(60) {
-					s.setClocks(step * 20 * time.Second)
+				for step := range 60 {
+					s.setClocks(time.Duration(step*20) * time.Second)
 					s.runFor(300 * ms)
 					s.save(s.leader())
 				}
