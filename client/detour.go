@@ -104,7 +104,7 @@ func (w *network) checkDetours(now time.Duration) {
 		d.stranded = strandedAfter
 	}
 	_, suffice := witnesses(detoured, nil)
-	kept, served := witnesses(direct, detoured)
+	kept, served := witnesses(direct, slices.Clone(detoured))
 	if served || len(guides) == 0 { // no detour is tried again now, so the failures would grow stale
 		for _, n := range w.nodes {
 			n.detourFailed = false
@@ -119,6 +119,26 @@ func (w *network) checkDetours(now time.Duration) {
 		}
 	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && !suffice && len(guides) > 0 && !w.client.options.NoDetours {
 		d.open(targets, guides, opening, now)
+	} else if d.stranded >= strandedAfter && !suffice && len(guides) == 0 && now >= d.restUntil && len(detoured) > 0 {
+		d.restUntil = now + longestRedial
+		for _, n := range detoured {
+			w.client.background.Go(n.leaveDetourIfReached)
+		}
+	}
+}
+
+// leaveDetourIfReached is for a client whose detours have outlived their guide, as when that has retired. A node is not dialled while
+// its detour lasts, so the client would never find that it could have it as its next guide.
+func (n *node) leaveDetourIfReached() {
+	l, err := n.open(n.life, nil, nil)
+	if err != nil {
+		return
+	}
+	l.close(errIdle)
+	for _, l := range n.openLinks() {
+		if l.guide != nil {
+			l.close(errIdle)
+		}
 	}
 }
 

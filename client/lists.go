@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -69,6 +70,12 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	if query.WithDrawings && query.Kind == trade.KindCredit { // those two are all that come after the bills
 		call.Kind, call.After = 0, []byte(max(string(after), string([]byte{byte(trade.KindCredit)})))
 	}
+	// Nobody can approve the instructions of a member that has a successor, so that list is only the stretch with the member's own.
+	var own []byte
+	if query.List == trade.Unapproved {
+		own = trade.Key(trade.KindInstruction, member+"/")
+		call.After = []byte(max(string(after), string(own)))
+	}
 	return withLapses(ctx, c, read, func(l *lapses) (*ListPage, error) {
 		reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
 			call := *call
@@ -77,6 +84,9 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 		})
 		if err != nil {
 			return nil, err
+		}
+		if end := slices.IndexFunc(reply.Rows, func(row Row) bool { return !bytes.HasPrefix(row.Key, own) }); end >= 0 {
+			reply.Rows, reply.More = reply.Rows[:end], false
 		}
 		return pageOf(call, &reply.ListReply, l)
 	})

@@ -97,7 +97,8 @@ func (r *rights) confine(frame protocol.Frame) error {
 		kind, _, _ := trade.SplitKey(call.Prefix)
 		allowed = err != nil || kind == trade.KindDrawing && bytes.IndexByte(call.Prefix, 0) > 0 ||
 			slices.ContainsFunc(namesOf(r.roster, r.reader), func(name string) bool {
-				return bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Held, name)) || bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Awaiting, name))
+				return bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Held, name)) || bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Awaiting, name)) ||
+					bytes.HasPrefix(call.Prefix, trade.BillKey(name+"/"))
 			})
 	case protocol.KindList:
 		call, err := protocol.ParseList(frame.Body)

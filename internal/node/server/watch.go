@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -20,6 +22,12 @@ func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
 	if !standing.Serves || standing.Impaired || o.Leader == s.Name && (!standing.Leads || standing.Passing) {
 		o.Leader = ""
 	}
+	// A node that was down at its retirement learns of that from a greeting, and its ledger never gets there.
+	if proof := s.Directory(); proof != nil && proof.Root.Position >= s.Pipeline.Committed().Size {
+		if root, err := entry.ParseRoot(proof.Root.Entry); err == nil {
+			o.Directory = root.Directory
+		}
+	}
 	return o
 }
 
@@ -31,6 +39,9 @@ func (s *Server) announce(o protocol.Outlook) {
 	}
 }
 
+// directoryPoll is how soon clients hear of a directory that has not come through the ledger.
+const directoryPoll = 500 * time.Millisecond
+
 // followOutlook announces every change until ctx ends.
 func (s *Server) followOutlook(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -40,6 +51,7 @@ func (s *Server) followOutlook(ctx context.Context) {
 		}
 		select {
 		case <-standing.Outdated:
+		case <-time.After(directoryPoll):
 		case <-ctx.Done():
 		}
 	}
