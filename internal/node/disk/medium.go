@@ -72,16 +72,20 @@ func WriteAt(file vfs.File, data []byte, offset int64) error {
 	return err
 }
 
-// OpenAround opens or creates a file, and returns its contents as ReadAround does. They are durable,
-// even if the last process died between a write and its sync. A file that the medium has lost as a whole
-// is made anew.
-func OpenAround(fs vfs.FS, path string) (file vfs.File, data []byte, lost []int64, err error) {
+// OpenOrRenew opens or creates a file. One that the medium has lost as a whole is made anew.
+func OpenOrRenew(fs vfs.FS, path string) (file vfs.File, err error) {
 	if file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); Unreadable(err) {
 		if err = fs.Rename(path, path+SetAsideSuffix); err == nil {
 			file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		}
 	}
-	if err != nil {
+	return file, err
+}
+
+// OpenAround is OpenOrRenew, and returns the file's contents as ReadAround does. They are durable,
+// even if the last process died between a write and its sync.
+func OpenAround(fs vfs.FS, path string) (file vfs.File, data []byte, lost []int64, err error) {
+	if file, err = OpenOrRenew(fs, path); err != nil {
 		return nil, nil, nil, err
 	}
 	data, lost, err = ReadAround(file)

@@ -24,6 +24,7 @@ type file struct {
 	suspect atomic.Bool // damage has been met, and seldom comes alone, so the next inspection reads all of it
 	durable atomic.Bool // this process has synced it
 	foreign atomic.Bool // it holds entries of another history
+	paged   atomic.Bool // this process has seen to it that the hashes of its pages are stored apart
 
 	examining sync.Mutex // held while it is admitted
 	modified  time.Time  // under archive.naming; a change only makes the archive read it again

@@ -252,7 +252,7 @@ func (o *oldForm) scan(r *reader, f *file) (*findings, error) {
 	if o.isIndex {
 		return &findings{}, nil
 	}
-	found, err := scanRecords(r, f, r.parseOldRecord)
+	found, err := r.scanRecords(r.bytesOf(f, nil), f.size, f.span, r.parseOldRecord)
 	if err != nil {
 		return nil, err
 	}

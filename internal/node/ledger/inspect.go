@@ -15,6 +15,8 @@ const (
 	segmentsPerInspection = 256
 	// namesPerInspection bounds the cost of listing the folder, which a larger archive does less often.
 	namesPerInspection = 2048
+	// pagedPerInspection bounds the packs whose indexes are read for keepPages, as after an upgrade.
+	pagedPerInspection = 8
 	// An unnamed pack is published after so many inspections, even if the log has room for more. One does not count if the
 	// unnamed pack has grown by a busyShare of a log file, since that file will soon be freed.
 	unnamedInspections = 4
@@ -65,7 +67,7 @@ func (l *Ledger) inspectArchive() (failure error) {
 	for _, segment := range due {
 		failure = cmp.Or(failure, a.inspect(segment))
 	}
-	return failure
+	return cmp.Or(failure, a.keepPagesOfSome(due, pagedPerInspection))
 }
 
 // inspectVitals checks the log and the base. It stops the ledger if one of their files has been removed.

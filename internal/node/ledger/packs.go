@@ -153,7 +153,7 @@ func (p *packForm) clues(a *archive, f *file) (pack.Hashes, bool) {
 }
 
 func (p *packForm) scan(r *reader, f *file) (*findings, error) {
-	found, err := scanRecords(r, f, r.ParseRecord)
+	found, err := r.scanRecords(r.bytesOf(f, nil), f.size, f.span, r.ParseRecord)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -26,19 +27,23 @@ type foundRecord struct {
 	root   merkle.Hash
 }
 
-func scanRecords(r *reader, f *file, parse recordParser) (*findings, error) {
+// within returns the parts of some spans that have records.
+func (f *findings) within(spans []Span) []Span { return without(f.spans, without(f.spans, spans)) }
+
+// scanRecords finds the records of a span in a file or an object.
+func (a *archive) scanRecords(in io.ReaderAt, size int64, span Span, parse recordParser) (*findings, error) {
 	found := &findings{records: map[uint64]foundRecord{}, hashes: pack.Hashes{}, parse: parse}
 	var spans spanSet
-	err := pack.Scan(r.bytesOf(f, nil), f.size, func(h pack.Header, offset int64, record []byte) error {
+	err := pack.Scan(in, size, func(h pack.Header, offset int64, record []byte) error {
 		b, err := parse(record, h.Number, nil)
 		if err != nil {
 			return err
-		} else if !f.span.has(b.First) {
+		} else if !span.has(b.First) {
 			return errDamaged
 		}
 		found.records[b.First] = foundRecord{offset, len(record), b.Root}
-		found.hashes[Subtree{Level: r.BundleHeight, Index: h.Number}] = b.Root
-		spans.set(r.bundleAround(b.First), true)
+		found.hashes[Subtree{Level: a.BundleHeight, Index: h.Number}] = b.Root
+		spans.set(a.bundleAround(b.First), true)
 		return nil
 	})
 	found.spans = spans.list()
@@ -70,19 +75,28 @@ func (a *archive) scansAround(s Subtree) (scans []*findings) {
 
 // foundBundle reads a record that a scan has found, given the tree's edge before it.
 func (r *reader) foundBundle(f *file, found *findings, position uint64, before merkle.Nodes) (*pack.Bundle, error) {
+	b, err := r.readFound(r.bytesOf(f, nil), found, position, before)
+	if errors.Is(err, errDamaged) {
+		f.found.Store(nil)
+		return nil, ErrMissing
+	}
+	return b, err
+}
+
+// readFound returns errDamaged if the record is no longer as the scan found it.
+func (a *archive) readFound(in io.ReaderAt, found *findings, position uint64, before merkle.Nodes) (*pack.Bundle, error) {
 	place, has := found.records[position]
 	if !has {
 		return nil, ErrMissing
 	}
 	record := make([]byte, place.length)
 	var b *pack.Bundle
-	err := pack.Fill(r.bytesOf(f, nil), record, place.offset)
+	err := pack.Fill(in, record, place.offset)
 	if err == nil {
-		b, err = found.parse(record, position>>r.BundleHeight, before)
+		b, err = found.parse(record, position>>a.BundleHeight, before)
 	}
-	if errors.Is(err, errDamaged) || err == nil && b.Root != place.root {
-		f.found.Store(nil)
-		return nil, ErrMissing
+	if err == nil && b.Root != place.root {
+		return nil, errDamaged
 	}
 	return b, err
 }
@@ -153,11 +167,14 @@ func (a *archive) salvage(r *reader, f *file, span Span) error {
 	if err != nil {
 		return err
 	}
-	wanted := func() []Span { return without(found.spans, without(found.spans, a.holes.within(span))) }
+	wanted := func() []Span { return found.within(a.holes.within(span)) }
 	if len(wanted()) == 0 {
 		return nil
 	}
 	if a.learn(found.hashes); !slices.Equal(a.proved(found, wanted()), wanted()) {
+		if err := a.learnPages(a.segmentOf(span.First)); err != nil {
+			return err
+		}
 		a.learnFromAll(nil)
 	}
 	for _, run := range a.proved(found, wanted()) {

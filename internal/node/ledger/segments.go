@@ -131,6 +131,8 @@ func (a *archive) checkRemote(o pack.Object, span Span, pace func(int) error) (*
 	sound, err := r.sound(span)
 	if err == nil && len(without([]Span{span}, sound)) > 0 {
 		err = ErrRemoteDamaged
+	} else if err == nil {
+		err = a.keepPages(spanOf(r.subtree()), a.sweepRemote(r.pack, remoteSweepBytes, pace))
 	}
 	return r.pack, err
 }
@@ -204,19 +206,22 @@ func (l *Ledger) Release(segment Span) {
 
 // Restore copies to the disk what a full pack in the bucket has of the holes. It keeps the waypoints that are signed.
 // It returns ErrRemoteDamaged, after it has copied the rest, if some of that is damaged.
-func (l *Ledger) Restore(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) (damage error) {
+func (l *Ledger) Restore(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) error {
+	err := l.restoreIndexed(o, signed, pace)
+	if errors.Is(err, ErrRemoteDamaged) {
+		return errors.Join(err, l.salvageRemote(o, signed, pace))
+	}
+	return err
+}
+
+// restoreIndexed copies the records that the pack's index leads to.
+func (l *Ledger) restoreIndexed(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) (damage error) {
 	a := l.archive
 	r, err := a.openRemote(o, remoteSweepBytes, pace)
 	if err != nil {
 		return err
 	}
-	source := func(position uint64) (*pack.Bundle, error) {
-		b, err := r.bundle(position)
-		if err == nil && b.Waypoint != nil && !signed(b.Waypoint) {
-			b.Waypoint = nil
-		}
-		return b, err
-	}
+	source := onlySigned(r.bundle, signed)
 	for _, hole := range a.holes.within(spanOf(r.subtree())) {
 		sound, err := r.sound(hole)
 		if err != nil {

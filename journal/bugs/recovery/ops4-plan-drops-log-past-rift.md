@@ -49,5 +49,5 @@ With the fix, 1,500 seeds passed in one longer run. `TestTwoDamagedLogsMakeUpFor
 **Cost.** A frame that a power cut has torn cannot be told from a damaged one. A copy of such a disk needs `--give-up`, though nothing is lost. On the node's own
 machine the platform counter settles it.
 
-**Left.** The plan [does not join the rows of several damaged states](what-a-plan-still-cannot-do.md), and says so. Damaged indexes and anchors have [a fix of their own](plan-skips-pack-with-damaged-index.md).
+**Left.** The plan [does not join the rows of several damaged states](what-a-plan-still-cannot-do.md), and says so. Damaged indexes and anchors have [a fix of their own](ops5-plan-drops-pack-with-bad-index.md).
 The accounts are the planner's word, and the fingerprint does not cover them.

@@ -1,8 +1,8 @@
 # A plan could not use a pack whose index was damaged, or an export whose anchor was
 
-**Found by** a review of what [an earlier fix](ops4-plan-drops-log-past-rift.md) had left, by a model.
+**Found by** an independent test of the operator's tools, and by a review of what [an earlier fix](ops4-plan-drops-log-past-rift.md) had left. Both were by a model.
 
-**How it showed.** One wrong bit in the index of a pooled pack ended the base before that page, though every entry was sound. An export whose `anchor.json` was cut short was refused whole.
+**How it showed.** One wrong bit in the index of a pooled pack ended the base before that page, though every entry was sound. 0.4.0 did not even say so. An export whose `anchor.json` was cut short was refused whole.
 
 **Cause.** The pool found entries only through the index or the anchor, though its replay checks every entry anyway.
 
