@@ -223,14 +223,25 @@ func (o *backOffice) readPipe(ctx context.Context, binary, member string) error 
 	if err := errors.Join(err, feed.Start()); err != nil {
 		return err
 	}
-	var e event
-	for events, count := json.NewDecoder(output), 1; events.Decode(&e) == nil; count++ {
-		if o.book(e); count%100 != 0 {
-			continue
+	// Each mark starts a process, and a reader that waited for that could fall behind the load for ever.
+	marks := make(chan uint64)
+	var marking sync.WaitGroup
+	marking.Go(func() {
+		for position := range marks {
+			if said, err := exec.CommandContext(ctx, binary, "feed", "done", fmt.Sprint(position), "--cursor", o.cursor).CombinedOutput(); err != nil && ctx.Err() == nil {
+				o.t.Errorf("feed done: %v: %s", err, said)
+			}
 		}
-		if said, err := exec.CommandContext(ctx, binary, "feed", "done", fmt.Sprint(e.Position), "--cursor", o.cursor).CombinedOutput(); err != nil && ctx.Err() == nil {
-			o.t.Errorf("feed done: %v: %s", err, said)
+	})
+	var e event
+	for events := json.NewDecoder(output); events.Decode(&e) == nil; {
+		o.book(e)
+		select {
+		case marks <- e.Position:
+		default:
 		}
 	}
+	close(marks)
+	marking.Wait()
 	return errors.Join(feed.Wait(), errors.New(complaint.String()))
 }
