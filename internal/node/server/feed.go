@@ -195,11 +195,6 @@ func untilDone(ctx context.Context, read trade.WriteAt) trade.WriteAt {
 	}
 }
 
-// rowSource is a state.View, or newestRows.
-type rowSource interface {
-	Get(key []byte) ([]byte, error)
-}
-
 // newestRows reads each row from the newest state. A view that was held while the ledger waits for a bucket would keep every
 // later change in memory.
 type newestRows struct{ machine *state.Machine }
@@ -212,7 +207,7 @@ func (n newestRows) Get(key []byte) ([]byte, error) {
 }
 
 // concerns tells whether an entry belongs in the feed of the member that has these names.
-func concerns(rows rowSource, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
+func concerns(rows newestRows, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
 	visit := func(member string) {
 		concerned = concerned || member == trade.Anybody || slices.Contains(names, member)
 	}

@@ -124,12 +124,12 @@ func confined(member string) error {
 // of its own feed, and the history of a bill or credit that it names.
 func (c *session) confineReceipt(call *protocol.Receipt, stored []byte) error {
 	view := c.Pipeline.State.View()
-	defer view.Release()
-	now := c.rightsUnder(view.Roster())
+	now, witness := c.rightsUnder(view.Roster()), c.witnessOf(view)
+	view.Release()
 	if !now.left || isEventOf(call.Document, stored) {
 		return nil
 	}
-	if allowed, err := concerns(view, c.witnessOf(view), namesOf(now.roster, now.reader), call.Position, stored); !allowed {
+	if allowed, err := concerns(newestRows{c.Pipeline.State}, witness, namesOf(now.roster, now.reader), call.Position, stored); !allowed {
 		return cmp.Or(err, confined(now.reader))
 	}
 	return nil

@@ -14,5 +14,6 @@ Watching alone was not tried. The kernel's buffers can take most of a part at on
 **Looked at too.** Audits, recoveries and snapshots use the same reads and writes. A failed upload of a pack still begins again at its first part.
 
 **Tests.** `TestAReadGoesOnWhileItMovesAndNoLonger` failed on the old code. `TestJobsShareALineOnlyWhileEachGetsOnWell` checks the new rule on three lines.
+In the first case, on real nodes, all eight packs are now uploaded once and dropped within 300 s.
 
 **Cost.** A bucket that trickles is called down later: after up to 35 s for a read of 1 MiB, where it was 5 s. After a start the first jobs run one by one.

@@ -8,8 +8,9 @@
 
 **Fix.** Besides that limit, a page now takes a view for each row and releases it at once (`newestRows`). Whom an entry concerns can be read from any state that includes the entry, as the index of feeds already does.
 
-**Looked at too.** The review of a batch holds a view while it reads earlier entries, but begins no read after 1 s.
+**Looked at too.** The check of a leaver's right to a receipt held a view in the same way, and no longer does. The review of a batch holds a view while it reads earlier entries, but begins no read after 1 s.
 
-**Test.** That of the limit covers the page's end. No test in Go watches the views; the case was run again on three nodes under load.
+**Test.** That of the limit covers the page's end. No test in Go watches the views; the case was run again on three nodes under load. The heaps stayed below 350 MiB, where the old code reached 896.
+The first script waited for the feed to give up before it measured. The feed now goes on, so the script that replaces it measures while the feed runs.
 
 **Cost.** None.
