@@ -92,6 +92,8 @@ func (p *Preview) checkRepeats(ctx context.Context, c *Client, earlier rules.Ear
 	}
 	ours, theirs := p.Details.Approval, first.Details.Approval
 	if first.Member == c.profile.Name && bytes.Equal(first.Details.FiledBody(), p.Details.FiledBody()) && (ours == nil || theirs != nil && theirs.Version == ours.Version) {
+		p.Details.Approval = theirs
+		p.Description = trade.Describe(p.Details.Write())
 		return nil
 	}
 	return p.denied(rules.Refuse(trade.RuleConflict, "another write has used this version or reference: at position %d, %s wrote to %s", first.Position, first.Member, first.Description))

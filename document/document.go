@@ -94,12 +94,15 @@ func ReadToCheck(path string) (*Document, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if !d.JSON && strings.EqualFold(filepath.Ext(path), ".json") {
+	if !d.JSON && IsNamedJSON(path) {
 		_, err = ParseJSON(content)
 		d.slip = fmt.Errorf("%s: %w", path, err)
 	}
 	return d, nil
 }
+
+// IsNamedJSON tells whether a file's name demands that it holds JSON, if it is to be written.
+func IsNamedJSON(name string) bool { return strings.EqualFold(filepath.Ext(name), ".json") }
 
 // Parse takes any content. It fails if that is empty or too large, or is JSON with no canonical form.
 func Parse(content []byte) (*Document, error) {

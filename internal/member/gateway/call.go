@@ -35,6 +35,7 @@ type call struct {
 
 	named  *NamedToken // the caller's token, if it has a name
 	secret string      // of that token
+	lent   *signer     // of that token, if the call uses it
 	line   *logLine    // of the log of writes, if the call belongs there
 
 	held  [5]hold // of the calls, a lane, the two sizes of body, and the answers
@@ -117,6 +118,9 @@ func (c *call) holding(limit *semaphore.Weighted) int64 {
 func (c *call) release() {
 	for _, h := range c.held[:c.holds] {
 		h.limit.Release(h.amount)
+	}
+	if c.lent != nil {
+		c.lent.calls.Done()
 	}
 }
 

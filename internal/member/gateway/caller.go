@@ -2,14 +2,11 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -76,23 +73,6 @@ func (c *call) permitRoute() (err error) {
 	return err
 }
 
-// signer returns the client whose key signs the caller's events. With an error, it is the gateway's own.
-func (c *call) signer() (*client.Client, error) {
-	own := c.Config.Client
-	if c.named == nil || c.named.Profile == "" {
-		return own, nil
-	}
-	other, err := c.signers.open(c.named.Profile, own, c.SignerOptions)
-	if err != nil {
-		rule := "no-key"
-		if errors.Is(err, sig.ErrCannotSign) {
-			rule = client.RuleCannotSign
-		}
-		return own, notNow(rule, "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
-	}
-	return other, nil
-}
-
 // permitAction holds an action to the limits of a named token, by the code with which the ledger holds a key to its own.
 func (c *call) permitAction(a *client.Action) error {
 	if c.named == nil {
@@ -135,40 +115,4 @@ func (c *call) outOfLimits(why error) error {
 		return nil
 	}
 	return refuse(http.StatusForbidden, "scope", "the token of %s %v", c.named.Name, why)
-}
-
-// signers holds the clients of the profiles that named tokens sign with. Each is opened at its first use.
-type signers struct {
-	mu        sync.Mutex
-	byProfile map[string]*client.Client
-}
-
-func (s *signers) open(profile string, own *client.Client, options client.Options) (*client.Client, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if known := s.byProfile[profile]; known != nil {
-		return known, nil
-	}
-	options.WithoutGovernanceKey = true
-	other, err := client.Open(profile, options)
-	if err != nil {
-		return nil, err
-	}
-	if other.Profile().Name != own.Profile().Name || other.Genesis().ID() != own.Genesis().ID() {
-		return nil, errors.Join(fmt.Errorf("%s is not a profile of %s on this ledger", profile, own.Profile().Name), other.Close())
-	}
-	if s.byProfile == nil {
-		s.byProfile = map[string]*client.Client{}
-	}
-	s.byProfile[profile] = other
-	return other, nil
-}
-
-func (s *signers) close() (err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, other := range s.byProfile {
-		err = errors.Join(err, other.Close())
-	}
-	return err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -62,7 +63,7 @@ func (c *call) decode(in any, fields []field) (err error) {
 	if err != nil || !bytes.Contains(body, []byte(`""`)) && !bytes.Contains(body, []byte("null")) {
 		return err
 	}
-	return checkNoneEmpty(body)
+	return checkNoneEmpty("", canonical.Span{Value: body})
 }
 
 // mayBeEmpty names the fields for which an empty text is plainly meant. Any other is most likely a variable that
@@ -73,16 +74,38 @@ var mayBeEmpty = []string{"after", "cursor", "node", "note", "value"}
 // version, guards the write or decides what it does.
 var mayBeNull = []string{"to", "holder", "endorsee", "nominated", "advising", "confirming", "file", "add", "revoke", "note", "node"}
 
-func checkNoneEmpty(body []byte) error {
-	for name, member := range (canonical.Span{Value: body}).Members() {
-		if string(member.Value) == `""` && !slices.Contains(mayBeEmpty, name) {
-			return isEmpty(name)
-		}
-		if member.Value.Kind() == 'n' && !slices.Contains(mayBeNull, name) {
-			return malformed("%q is null; give it a value, or leave it out", name)
+// checkNoneEmpty looks at all that a value holds. path leads to that value, and ends in a slash unless it is the body.
+// The route's type has bounded the depth, since what a file or a receipt holds is left to its own parser.
+func checkNoneEmpty(path string, value canonical.Span) error {
+	for name, part := range partsOf(value) {
+		switch kind := part.Value.Kind(); {
+		case string(part.Value) == `""` && !slices.Contains(mayBeEmpty, path+name):
+			return isEmpty(path + name)
+		case kind == 'n' && !slices.Contains(mayBeNull, path+name):
+			return malformed("%.100q is null; give it a value, or leave it out", path+name)
+		case (kind == '{' || kind == '[') && path+name != "file" && path+name != "receipt":
+			if err := checkNoneEmpty(path+name+"/", part); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// partsOf yields the members of an object by name, or the items of an array by number.
+func partsOf(value canonical.Span) iter.Seq2[string, canonical.Span] {
+	if value.Value.Kind() != '[' {
+		return value.Members()
+	}
+	return func(yield func(string, canonical.Span) bool) {
+		number := 0
+		for item := range value.Items() {
+			if !yield(strconv.Itoa(number), item) {
+				return
+			}
+			number++
+		}
+	}
 }
 
 func isEmpty(name string) error {

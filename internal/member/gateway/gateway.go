@@ -107,6 +107,7 @@ func New(config Config) *Gateway {
 			pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds), receiptLane: semaphore.NewWeighted(maxReceipts),
 		},
 	}
+	g.signers.bySecret = map[string]*signer{}
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	for _, r := range allRoutes() {
 		g.routes[r.path] = r

@@ -46,6 +46,9 @@ func (c *call) steps(in *stepsQuery) (_ *Steps, err error) {
 	if c.Client, err = c.signer(); err != nil {
 		return nil, err
 	}
+	if err := c.checkOwnKey(); err != nil {
+		return nil, err
+	}
 	actions, err := c.candidates(in)
 	if err != nil {
 		return nil, err
@@ -65,7 +68,9 @@ func (c *call) steps(in *stepsQuery) (_ *Steps, err error) {
 func (c *call) try(a *client.Action) (Step, error) {
 	step := Step{Event: stepName(a.Op), For: a.For, NamesVersion: trade.NamesVersion(a.Op)}
 	preview, err := c.Client.Preview(c.ctx, *a)
-	if err == nil {
+	if err == nil && preview.Duplicate {
+		err = refuse(http.StatusUnprocessableEntity, trade.RuleWrongState, "it has been done already")
+	} else if err == nil {
 		step.NeedsApproval = preview.NeedsApproval
 	} else if filed, ok := errors.AsType[*client.Error](err); ok && filed.Instruction != "" {
 		step.NeedsApproval, err = true, nil // this form of it has been filed, which bars no other

@@ -14,6 +14,17 @@ import (
 type File struct {
 	Base64 []byte         `json:"base64,omitempty" doc:"The file's bytes, of any kind. Give this or json."`
 	JSON   jsontext.Value `json:"json,omitempty" doc:"A JSON document, in place. The gateway reads it as it was sent, digit for digit."`
+	Name   string         `json:"name,omitempty" doc:"The file's name, which is kept nowhere. If it ends in .json, a write is refused unless the file is JSON."`
+}
+
+// parseFor reads the file of an op. An approval only compares it, and its filer may have known it by another name.
+func (f *File) parseFor(op entry.Op) (*document.Document, error) {
+	file, err := f.parse()
+	if file == nil || file.JSON || op == trade.OpApprove || !document.IsNamedJSON(f.Name) {
+		return file, err
+	}
+	_, err = document.ParseJSON(f.Base64)
+	return nil, malformed("the file %.100q: %v", f.Name, err)
 }
 
 func (f *File) parse() (file *document.Document, err error) {
@@ -79,6 +90,8 @@ func (n *Note) fill(a *client.Action) (*File, error) {
 
 // Saved answers a write whose receipt the gateway has verified.
 type Saved struct {
+	Description string `json:"description,omitempty" doc:"What the saved event says, in words."`
+
 	Position  uint64             `json:"position"`
 	Time      entry.Time         `json:"time"`
 	Duplicate bool               `json:"duplicate" doc:"An earlier copy had been saved, and this is its receipt."`
@@ -140,7 +153,7 @@ func withAction[In any, Body filler[In], Out any](op entry.Op, serve func(*call,
 		}
 		a.HasVersion = a.Ref == "" // an issue that names none builds on 0, since each copy must be the same write
 		if err == nil {
-			a.File, err = file.parse()
+			a.File, err = file.parseFor(op)
 		}
 		if err != nil {
 			return nil, err
@@ -153,12 +166,18 @@ func (c *call) preview(a *client.Action) (*client.Preview, error) {
 	if err := c.permitAction(a); err != nil {
 		return nil, err
 	}
+	if err := c.checkOwnKey(); err != nil {
+		return nil, err
+	}
 	return c.Client.Preview(c.ctx, *a)
 }
 
 func (c *call) save(a *client.Action) (*Saved, error) {
 	c.describeAction(a)
 	if err := c.permitAction(a); err != nil {
+		return nil, err
+	}
+	if err := c.checkOwnKey(); err != nil {
 		return nil, err
 	}
 	if err := c.permitSending(); err != nil {
@@ -169,6 +188,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
+	saved.Description = trade.Describe(done.Event.Write())
 	saved.Late, saved.Claim, saved.Approval, saved.Until = done.Late, done.Event.Claim, done.Event.Approval, done.OfferUntil()
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
