@@ -1,14 +1,8 @@
 // Calls to the gateway. The types are generated from its OpenAPI document, so a change to the API that
 // would break the console fails to compile.
 import type { Problem } from "../build/api/types.gen";
+import { forgetToken, presentToken } from "./token";
 export type * from "../build/api/types.gen";
-
-// The token lasts as long as the tab. It is never a cookie, which a browser would send for other pages too.
-const tokenKey = "tidewater-token";
-
-export const presentToken = () => sessionStorage.getItem(tokenKey);
-export const keepToken = (token: string) => sessionStorage.setItem(tokenKey, token);
-export const forgetToken = () => sessionStorage.removeItem(tokenKey);
 
 /** Failure is the gateway's answer to a call that did not succeed. */
 export class Failure extends Error {

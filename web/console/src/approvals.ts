@@ -1,7 +1,7 @@
 // The writes that wait for a second key.
 import { type About, get, type InstructionAtPosition, type ListPage, type Roster, type Step } from "./api";
 import { address, card, type Content, facts, h, link, notice, quiet, table } from "./dom";
-import { live, pager, placeOf, type Visit } from "./live";
+import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink } from "./particulars";
 import { stateBadge } from "./standing";
 import { askSteps, stepButtons } from "./steps";
@@ -32,7 +32,7 @@ export function approvalsPage(visit: Visit): Content {
   }
   const list = live(visit, 3, load, ({ waiting, next }) => [
     waiting.length === 0
-      ? quiet("Nothing is waiting.")
+      ? quiet(emptyPage(visit, "after", next, "Nothing is waiting."))
       : table(waiting, [
           ["Write", (instruction) => [instructionLink(instruction), instruction.filer_revoked && quiet(needsRenewal)]],
           ["Filed", ({ filed_by, filed_at }) => [keyName(visit, filed_by), quiet(moment(filed_at))], "third"],

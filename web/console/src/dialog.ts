@@ -52,7 +52,7 @@ export class Dialog {
         await use(Object.assign({}, ...(await Promise.all(controls.map((control) => control.read())))), () => this.show(sheet));
         fill(trouble);
       } catch (error) {
-        fill(trouble, explain(error));
+        fill(trouble, explain(error, new Map(controls.map(({ name, label }) => [name, label]))));
         trouble.scrollIntoView({ block: "center" });
       }
       busy = false;

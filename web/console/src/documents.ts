@@ -1,10 +1,10 @@
 import type { BillAtPosition, CreditAtPosition, Drawing, DrawingPage, RecordAtPosition, Roster, Step } from "./api";
 import { Failure, get } from "./api";
 import { waitingFor, waitingNotice } from "./approvals";
-import { address, button, card, type Content, explain, facts, fill, form, h, notice, quiet, table } from "./dom";
+import { address, button, card, type Content, facts, form, h, notice, quiet, table } from "./dom";
 import { possessionForm, reissueForm } from "./events";
 import { checkDocument } from "./evidence";
-import { live, pager, placeOf, type Visit } from "./live";
+import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
 import { creditBadge, drawingState, stateBadge } from "./standing";
 import { barredSteps, loadSteps, stepButtons } from "./steps";
@@ -28,15 +28,11 @@ function search(kind: Kind, id: string): Content {
 /** found shows a document by its id or, failing that, by its number alone. Several issuers may have used a number. */
 function found(visit: Visit, kind: Kind, text: string): Content {
   if (kind === "record") return shown(visit, kind, text);
-  const place = h("div", "stack", quiet("Loading…"));
   const choice = (ids: string[]) => card(`${count(ids.length)} issuers have used this number`, ids.map((id) => h("p", "", documentLink(kind, id))));
   const none = () => notice("warn", "Not found.", `No member has issued a ${kinds[kind].toLowerCase()} with the number "${text}".`);
-  idsOf(kind, text).then(
-    (ids) => fill(place, ids.length > 1 ? choice(ids) : ids[0] ? shown(visit, kind, ids[0]) : none()),
-    // The live part tells what is wrong, and keeps trying.
-    (error: unknown) => fill(place, text.includes("/") ? shown(visit, kind, text) : explain(error)),
-  );
-  return place;
+  let ids: string[] = [];
+  const load = async () => (ids.length === 1 ? ids : (ids = await idsOf(kind, text.trim()))); // a document that is shown stays
+  return live(visit, 3, load, () => (ids.length > 1 ? choice(ids) : ids[0] ? shown(visit, kind, ids[0]) : none()));
 }
 
 async function idsOf(kind: Kind, text: string): Promise<string[]> {
@@ -47,7 +43,10 @@ async function idsOf(kind: Kind, text: string): Promise<string[]> {
       () => [id],
       (error: unknown) => (error instanceof Failure && error.problem.status === 404 ? [] : Promise.reject(error)),
     );
-  return (await Promise.all(issuers.map((name) => ifThere(`${name}/${text}`)))).flat();
+  // With a capital, what comes before the slash may be an issuer's name, or else a part of a number.
+  const asId = text.replace(/^[^/]*/, (issuer) => issuer.trim().toLowerCase());
+  const candidates = issuers.flatMap((name) => (asId.startsWith(`${name}/`) ? [asId, `${name}/${text}`] : [`${name}/${text}`]));
+  return (await Promise.all(candidates.map(ifThere))).flat();
 }
 
 function shown(visit: Visit, kind: Kind, id: string): Content {
@@ -115,7 +114,8 @@ function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): 
 }
 
 function drawingsCard(visit: Visit, drawings: (Drawing & { steps: Step[] })[], next?: string): Content {
-  if (drawings.length === 0) return null;
+  const none = emptyPage(visit, "after", next);
+  if (drawings.length === 0) return none && card("Drawings", quiet(none), pager(visit, "after", next));
   const stepsOf = ({ credit: id, drawing, steps }: (typeof drawings)[0]) =>
     h("div", { class: "under", "data-key": drawing }, stepButtons(visit.about, steps, () => ({ given: { id, drawing } }), "small"));
   const rows = table(drawings, [

@@ -1,13 +1,14 @@
 // The parts that pages are made of. A string only ever becomes a text node or an attribute's value, and
 // the gateway's content security policy forbids the ways to make markup of one.
 import { Failure, Unsendable } from "./api";
-import { sentence } from "./words";
+import { inOrder, sentence } from "./words";
 
 export type Content = Node | string | false | null | undefined | Content[];
 export type Tone = "good" | "warn" | "bad" | "info" | "plain";
 
 function nodesOf(content: Content): (Node | string)[] {
-  return Array.isArray(content) ? content.flatMap(nodesOf) : content ? [content] : [];
+  if (Array.isArray(content)) return content.flatMap(nodesOf);
+  return content ? [typeof content === "string" ? inOrder(content) : content] : [];
 }
 
 export function fill(element: Element, ...content: Content[]): void {
@@ -82,8 +83,8 @@ export function table<Row>(rows: Row[], columns: Column<Row>[]): HTMLElement {
   return h("table", "", h("thead", "", head), h("tbody", "", body));
 }
 
-/** explain shows why a call failed. */
-export function explain(error: unknown): HTMLElement {
+/** explain shows why a call failed. labels has a form's words for the fields that the gateway may name. */
+export function explain(error: unknown, labels = new Map<string, string>()): HTMLElement {
   if (error instanceof Unsendable) return notice("bad", "Nothing was sent.", error.message);
   if (!(error instanceof Failure)) return notice("bad", "The gateway does not answer.");
   const { status, result, detail, rule, instruction } = error.problem;
@@ -92,7 +93,8 @@ export function explain(error: unknown): HTMLElement {
     return rule === "awaiting-approval" ? notice("info", "It awaits approval.", sentence(detail), " ", open) : notice("warn", "It was cancelled.", sentence(detail), " ", open);
   }
   const lead = status === 404 ? "Not found." : { refused: "Refused.", "not now": "Not now.", unknown: "The outcome is not known." }[result];
-  return notice(result === "refused" && status !== 404 ? "bad" : "warn", lead, sentence(detail));
+  const cause = status === 400 ? detail.replace(/"\/?(\w+)"/g, (quoted, name: string) => (labels.has(name) ? `"${labels.get(name)}"` : quoted)) : detail;
+  return notice(result === "refused" && status !== 404 ? "bad" : "warn", lead, sentence(cause));
 }
 
 /** download saves a JSON value as a file. */

@@ -3,6 +3,8 @@ import { type Member, Unsendable } from "./api";
 import { type Content, h } from "./dom";
 
 export interface Control {
+  name: string;
+  label: string;
   content: Content;
   read(): object | Promise<object>;
 }
@@ -27,21 +29,21 @@ const unlessEmpty = (name: string, value: string, unit = "") => (value === "" ? 
 export function text<const Name extends string>(name: Name, label: string, wording: Wording & { unit?: string } = {}, attributes: Record<string, string> = {}): Field<Name> {
   return () => {
     const input = h("input", { spellcheck: "false", autocomplete: "off", ...attributes });
-    return { content: labelled(label, input, wording), read: () => unlessEmpty(name, input.value.trim(), wording.unit) };
+    return { name, label, content: labelled(label, input, wording), read: () => unlessEmpty(name, input.value.trim(), wording.unit) };
   };
 }
 
 export function lines<const Name extends string>(name: Name, label: string, wording: Wording): Field<Name> {
   return () => {
     const area = h("textarea", { rows: "3", spellcheck: "false" });
-    return { content: labelled(label, area, wording), read: () => ({ [name]: area.value.split("\n").map((line) => line.trim()).filter(Boolean) }) };
+    return { name, label, content: labelled(label, area, wording), read: () => ({ [name]: area.value.split("\n").map((line) => line.trim()).filter(Boolean) }) };
   };
 }
 
 export function tick<const Name extends string>(name: Name, label: string): Field<Name> {
   return () => {
     const box = h("input", { type: "checkbox" });
-    return { content: h("label", "tick", box, h("span", "", label)), read: () => ({ [name]: box.checked }) };
+    return { name, label, content: h("label", "tick", box, h("span", "", label)), read: () => ({ [name]: box.checked }) };
   };
 }
 
@@ -49,7 +51,7 @@ export function tick<const Name extends string>(name: Name, label: string): Fiel
 export function either<const Name extends string>(name: Name, label: string, no: string, yes: string): Field<Name> {
   return () => {
     const choice = h("select", "", new Option("Choose…", ""), new Option(no), new Option(yes));
-    return { content: labelled(label, choice, { required: true }), read: () => ({ [name]: choice.value === yes }) };
+    return { name, label, content: labelled(label, choice, { required: true }), read: () => ({ [name]: choice.value === yes }) };
   };
 }
 
@@ -58,7 +60,7 @@ const inBlank = "In blank: whoever holds it";
 export function member<const Name extends string>(name: Name, label: string): Field<Name> {
   return (members) => {
     const choice = memberChoice(members);
-    return { content: labelled(label, choice, {}), read: () => unlessEmpty(name, choice.value) };
+    return { name, label, content: labelled(label, choice, {}), read: () => unlessEmpty(name, choice.value) };
   };
 }
 
@@ -75,13 +77,13 @@ export function party<const Name extends string>(name: Name, label: string, word
       return choice.value === inBlank ? { blank: true } : unlessEmpty(name, choice.value, reference && `:${reference}`);
     }
     const parts = [labelled(label, choice, wording), labelled("Its customer", customer, { hint: "An account number, which every member can read." })];
-    return { content: h("div", "party", parts), read };
+    return { name, label, content: h("div", "party", parts), read };
   };
 }
 
 const maxFileMiB = 64;
 
-function chosenFile(label: string, wording: Wording, convert: (file: File) => Promise<object>): Control {
+function chosenFile(name: string, label: string, wording: Wording, convert: (file: File) => Promise<object>): Control {
   const input = h("input", { type: "file" });
   async function read(): Promise<object> {
     const file = input.files?.[0];
@@ -89,7 +91,7 @@ function chosenFile(label: string, wording: Wording, convert: (file: File) => Pr
     if (file.size > maxFileMiB * 2 ** 20) throw new Unsendable(`${file.name} is larger than the limit of ${maxFileMiB} MiB.`);
     return convert(file).catch((cause: Error) => Promise.reject(new Unsendable(`${file.name} cannot be read (${cause.message}). Choose the file again.`)));
   }
-  return { content: labelled(label, input, wording), read };
+  return { name, label, content: labelled(label, input, wording), read };
 }
 
 function base64Of(file: File): Promise<string> {
@@ -103,9 +105,9 @@ function base64Of(file: File): Promise<string> {
 
 /** file sends a document's own bytes, which the browser never interprets. */
 export function file(label: string, wording: Wording = {}): Field<"file"> {
-  return () => chosenFile(label, wording, async (chosen) => ({ file: { base64: await base64Of(chosen) } }));
+  return () => chosenFile("file", label, wording, async (chosen) => ({ file: { name: chosen.name, base64: await base64Of(chosen) } }));
 }
 
 export function receiptFile(label: string, wording: Wording): Field<"receipt"> {
-  return () => chosenFile(label, wording, async (chosen) => ({ receipt: JSON.parse(await chosen.text()) as unknown }));
+  return () => chosenFile("receipt", label, wording, async (chosen) => ({ receipt: JSON.parse(await chosen.text()) as unknown }));
 }

@@ -82,3 +82,7 @@ export function pager(visit: Visit, name: string, next: string | number | undefi
 
 /** placeOf returns where the address says that a list's page begins. */
 export const placeOf = (visit: Visit, name: string) => visit.query.get(name) ?? undefined;
+
+/** emptyPage words a page with no items. Only a list's one and only page can say that there are none. */
+export const emptyPage = (visit: Visit, name: string, next: string | number | undefined, none?: string) =>
+  visit.query.has(name) || next !== undefined ? "This page is empty, but the list has other pages." : none;

@@ -1,12 +1,13 @@
 // The frame of the console: signing in, and showing the page that the address names.
-import { type About, Failure, forgetToken, get, keepToken, presentToken, session } from "./api";
+import { type About, Failure, get, session } from "./api";
 import { approvalPage, approvalsPage } from "./approvals";
 import { documentPage } from "./documents";
-import { address, button, card, type Content, download, explain, fill, form, h, link, notice, quiet } from "./dom";
+import { address, button, card, type Content, download, explain, fill, form, h, notice, quiet } from "./dom";
 import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
 import { unfinishedWrites } from "./signing";
+import { forgetToken, keepToken, passTokenThroughReloads, presentToken } from "./token";
 import { workPage } from "./work";
 
 const pages = new Map<string, (visit: Visit) => Content>([
@@ -36,7 +37,7 @@ function footer(about: About): Content {
     get("proofs/genesis").then((value) => download("genesis.json", value), (error: unknown) => fill(trouble, explain(error))),
   );
   const identity = quiet(`${about.ledger_name} · release ${about.version} · ledger `, h("code", "", about.ledger));
-  return h("footer", "row spread", identity, h("div", "row quiet", link("verifier", "Verify a receipt"), genesis, trouble));
+  return h("footer", "row spread", identity, h("div", "row quiet", h("a", { href: "verifier", target: "_blank" }, "Verify a receipt"), genesis, trouble));
 }
 
 function showConsole(about: About): void {
@@ -88,5 +89,6 @@ async function enter(): Promise<void> {
   }
 }
 
+passTokenThroughReloads();
 if (presentToken()) void enter();
 else showSignIn();

@@ -1,21 +1,23 @@
 import { type About, type Ballot, Failure, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
 import { Dialog } from "./dialog";
 import { address, badge, button, card, type Content, download, explain, fill, h, link, notice, quiet, type Tone } from "./dom";
-import { live, pager, placeOf, type Visit } from "./live";
+import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { capital, count, moment, plural, sentence } from "./words";
 
 const tones: Record<string, Tone> = { open: "info", passed: "warn", applied: "good", rejected: "bad" };
 
 export function proposalsPage(visit: Visit): Content {
   // Those that are open or under way have lists of their own, so that old ones can never push one out of sight.
-  async function list(place: string, state?: string) {
-    const page = await get<ProposalPage>("governance/proposals", { state, limit: 20, before: placeOf(visit, place) });
-    const listed = (page.proposals ?? []).filter((p) => state || (p.state !== "open" && p.state !== "passed"));
-    const hasProgress = (p: Proposal) => state || (p.state === "applied" && p.action.nodes?.retire?.length);
+  const page = (place: string, state: string) => get<ProposalPage>("governance/proposals", { state, limit: 20, before: placeOf(visit, place) });
+  async function list(place: string, ...states: string[]) {
+    const pages = await Promise.all(states.map((state) => page(place, state)));
+    const next = Math.max(...pages.map(({ next = 0 }) => next)); // the list is whole down to this position
+    const listed = pages.flatMap(({ proposals }) => proposals ?? []).filter((p) => p.position >= next).sort((a, b) => b.position - a.position);
+    const hasProgress = (p: Proposal) => p.state === "open" || p.state === "passed" || (p.state === "applied" && p.action.nodes?.retire?.length);
     const proposals = await Promise.all(listed.map((p) => (hasProgress(p) ? get<ShownProposal>("governance/proposal", { id: p.proposal }) : p)));
-    return { place, proposals, next: page.next };
+    return { place, proposals, next: next || undefined };
   }
-  const load = () => Promise.all([list("open", "open"), list("passed", "passed"), list("before")]);
+  const load = () => Promise.all([list("open", "open"), list("passed", "passed"), list("before", "applied", "rejected", "lapsed")]);
   const part = (title: string, { place, proposals, next }: Awaited<ReturnType<typeof list>>) => [
     title && proposals.length > 0 && h("h2", "", title),
     proposals.map((p) => proposalCard(p, visit.about)),
@@ -25,7 +27,7 @@ export function proposalsPage(visit: Visit): Content {
     h("h1", "", "Proposals"),
     whyNoVote(visit.about),
     live(visit, 3, load, ([open, passed, decided]) => [
-      open.proposals.length === 0 && card("", quiet("No proposal is open.")),
+      open.proposals.length === 0 && card("", quiet(emptyPage(visit, "open", open.next, "No proposal is open."))),
       part("", open),
       part("Passed, and under way", passed),
       part("Decided", decided),
@@ -116,7 +118,22 @@ function proposalCard(p: Proposal | ShownProposal, about: About): Content {
   );
 }
 
+/** stakes is what a vote rests on. Of the nodes' reports it takes only their number, since their figures move with every write. */
+function stakes(p: Proposal | ShownProposal): string {
+  const { halts, cautions, holdings } = "progress" in p ? p.progress : {};
+  return JSON.stringify([p.does, p.consequences, p.weakness, p.bears_dishonest_member, p.obstacle, halts, cautions?.length, holdings?.length]);
+}
+
 function confirmVote(p: Proposal, about: About, yes: boolean): void {
+  const shown = h("div", "stack", substance(p));
+  let wasSent = false;
+  async function showsAnew(): Promise<boolean> {
+    const present = await get<ShownProposal>("governance/proposal", { id: p.proposal });
+    // Where no vote can count any more, the ledger's answer tells what became of an earlier one.
+    if (present.state !== "open" || !present.undecided?.includes(about.name) || stakes(present) === stakes(p)) return false;
+    fill(shown, substance((p = present)));
+    return true;
+  }
   const word = yes ? "yes" : "no";
   const outcome = h("div", { class: "stack", role: "status" });
   const dialog = new Dialog(`Vote ${word} on proposal ${p.proposal}?`);
@@ -126,6 +143,13 @@ function confirmVote(p: Proposal, about: About, yes: boolean): void {
     close.textContent = "Close";
     fill(outcome, quiet("Waiting for the receipt…"));
     try {
+      if (await showsAnew()) {
+        fill(outcome, notice("warn", wasSent ? "Your vote was not sent again." : "No vote was cast.", "What would follow has changed since it was shown. Read it again before you vote."));
+        cast.disabled = false;
+        return show();
+      }
+      if (!dialog.element.open) return;
+      wasSent = true;
       const saved = await post<Saved>("governance/vote", { id: p.proposal, yes } satisfies Vote);
       fill(outcome, notice("good", "Your vote is saved.", `It is at position ${count(saved.position)}, and its receipt has been verified.`));
       cast.replaceWith(button("Download the receipt", "", () => download(`receipt-${saved.position}.json`, saved.receipt)));
@@ -136,5 +160,6 @@ function confirmVote(p: Proposal, about: About, yes: boolean): void {
       cast.disabled = false;
     }
   });
-  dialog.show(substance(p), h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`), outcome, h("div", "row", close, cast));
+  const show = () => dialog.show(shown, h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`), outcome, h("div", "row", close, cast));
+  show();
 }

@@ -5,6 +5,7 @@ import { address, button, type Content, download, explain, fill, h, link, notice
 import { effects } from "./effects";
 import { type EventForm, eventForms } from "./events";
 import { dossierButton, saltAdvice } from "./evidence";
+import { Rivals } from "./tabs";
 import { forget, isReadable, keep, type Label, senderOf, unfinished, type Write } from "./unfinished";
 import { count, moment, sentence } from "./words";
 
@@ -17,13 +18,13 @@ export async function begin(about: About, event: string, { label, fields }: Even
   const title = subject ? `${label}: ${given.drawing ? `drawing ${given.drawing} of ` : ""}${subject}` : label;
   const dialog = new Dialog(title);
   // A note or a drawing that is filled in again is a new write, so one whose end is not known comes first.
-  const isSame = ({ body, ...write }: Write) => write.path === path && !write.instruction && body.id === given.id && (!given.drawing || body.drawing === given.drawing);
-  const earlier = given.id ? (await unfinished(about)).filter(isReadable).find(isSame) : undefined;
-  if (earlier) return new Signing(about, dialog, earlier).resume();
+  const rivals = new Rivals(about, path, given, dialog.element);
+  const earlier = await rivals.unfinished();
+  if (earlier) return new Signing(about, dialog, earlier).resumeInPlaceOfAnother();
 
   async function review({ ref, ...values }: Record<string, unknown>, back?: () => void): Promise<void> {
     const id = randomText();
-    await new Signing(about, dialog, { id, sender: senderOf(about), title, path, body: { ...values, ...given }, ref: String(ref ?? id) }).review(back);
+    await new Signing(about, dialog, { id, sender: senderOf(about), title, path, body: { ...values, ...given }, ref: String(ref ?? id) }, rivals).review(back);
   }
   if (fields.length > 0) return dialog.ask(fields, "Review", review);
   dialog.show(quiet("Asking the gateway…"));
@@ -52,15 +53,22 @@ export function unfinishedWrites(about: About, left: AbortSignal): HTMLElement {
 class Signing {
   /** unsettled is true while the write may be saved without its sender knowing, or owes its sender a salt. */
   private unsettled = false;
+  private inPlaceOfAnother = false;
 
   constructor(
     private readonly about: About,
     private readonly dialog: Dialog,
     private readonly write: Write,
+    /** rivals is set until the write has been stored. */
+    private rivals?: Rivals,
   ) {}
 
-  private readonly closed = async () => {
+  private async forgetIfSettled(): Promise<void> {
     if (!this.unsettled) await Promise.allSettled([forget(this.write)]); // one that stays is only asked about again
+  }
+
+  private readonly closed = async () => {
+    await this.forgetIfSettled();
     session.dispatchEvent(new Event("written"));
   };
 
@@ -72,6 +80,11 @@ class Signing {
     await this.review().catch((error: unknown) => this.showFailure(error, () => this.resume()));
   }
 
+  resumeInPlaceOfAnother(): Promise<void> {
+    this.inPlaceOfAnother = true;
+    return this.resume();
+  }
+
   /** review shows the preview. If the clerk has agreed to file the write, it sends it, unless that would now do more than file it. */
   async review(back?: () => void, agreedToFile = false): Promise<void> {
     const { about, dialog, write } = this;
@@ -79,7 +92,7 @@ class Signing {
     write.description = preview.description;
     if (!dialog.element.open) return;
     if (preview.duplicate || (agreedToFile && preview.needs_approval)) return this.send(preview);
-    const bills = preview.details.bills;
+    const { bills, expiry } = preview.details;
     if (write.body.bills && bills) { // so that the bills which are presented are those that were shown
       Object.assign(write.body, { bills: bills.map(({ id }) => id), bill_versions: bills.map(({ version }) => version) });
     }
@@ -90,6 +103,7 @@ class Signing {
       preview.needs_approval && notice("info", "It needs a second key.", "Signing only files it. Nothing below happens until a colleague approves it."),
       agreedToFile && notice("warn", "It no longer needs a second key.", "Your member's controls have changed. If you sign it now, it takes effect at once."),
       effects(preview),
+      !!expiry && expiry < Date.now() && notice("warn", "Its last day is past.", `Under these terms the credit expired on ${moment(expiry)}.`),
       caution && notice("warn", "Caution.", caution),
       quiet(`Key ${about.key} of ${about.name} will sign this. Every member can read it, and it cannot be removed.`),
       buttons(
@@ -102,7 +116,8 @@ class Signing {
   }
 
   private description(): Content {
-    return h("p", "lead", sentence(this.write.description ?? ""));
+    const earlier = this.inPlaceOfAnother && notice("warn", "This is an earlier write, whose end you had not seen.", "Nothing new has been sent. For a new write, finish this one, and press the step again.");
+    return [earlier, h("p", "lead", sentence(this.write.description ?? ""))];
   }
 
   private forgetter(): Content {
@@ -128,31 +143,48 @@ class Signing {
     dialog.element.addEventListener("close", this.closed);
     dialog.show(this.description(), quiet("Waiting for the receipt…"));
     try {
-      await keep(write);
+      const first = await (this.rivals && !preview.duplicate ? this.rivals.keepUnlessBeaten(write) : keep(write));
+      if (first) return await this.giveWayTo(first);
+      this.rivals = undefined;
       // The member may lift its demand while this is on its way, and the clerk has agreed only to file it.
       const body = preview.needs_approval ? { ...write.body, for_approval: true } : write.body;
       const saved = await post<Saved>(write.path, body, write.ref);
+      if (!dialog.element.open) return;
       this.unsettled = false;
       this.showSaved(saved, preview);
+      if (!saved.receipt.salt) void this.forgetIfSettled();
     } catch (error) {
       this.unsettled = wasUnsettled || !(error instanceof Unsendable);
       await this.showFailure(error, () => this.sign(preview));
     }
   }
 
-  private showSaved(saved: Saved, { event, duplicate }: Preview): void {
+  private async giveWayTo(first: Write | "sent elsewhere"): Promise<void> {
+    const { about, dialog } = this;
+    this.unsettled = false;
+    if (first !== "sent elsewhere") return new Signing(about, dialog, first).resumeInPlaceOfAnother();
+    const advice = "Another tab has sent this step since you began it here. Look at the document's timeline and at Approvals before you make it anew.";
+    dialog.show(this.description(), notice("warn", "Nothing was sent.", advice), buttons(dialog.closer("Close")));
+  }
+
+  /** showSaved goes by the saved entry. The preview's may have had another claim, or another approver. */
+  private showSaved(saved: Saved, { event, duplicate, details }: Preview): void {
+    this.write.description = saved.description;
+    const approver = saved.approval?.approved_by;
     const { position, receipt, id = "" } = saved;
     const kind = event.split(".")[0] ?? "";
     const hasPage = (kind === "bill" || kind === "credit") && this.write.body.id !== id;
     this.dialog.show(
       this.description(),
       notice("good", duplicate ? "It was saved before, and only once." : "Saved.", `It is at position ${count(position)}, of ${moment(saved.time)}, and its receipt has been verified.`),
+      saved.claim?.version !== details.claim?.version && notice("warn", "The bill has changed since your preview.", "The receipt certifies what is said above."),
+      this.write.path === "instructions/approve" && approver !== this.about.key && notice("warn", "Your key did not approve it.", `Key ${approver} had done so first.`),
       saved.void && notice("bad", "This bill has been voided since.", "It stays void."),
       saved.late && notice("warn", "The drawing was presented after the credit's expiry."),
       receipt.salt && saltAdvice(),
       buttons(
         this.dialog.closer("Close"),
-        button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt)),
+        button("Download the receipt", "primary", () => (download(`receipt-${position}.json`, receipt), this.forgetIfSettled())),
         event === "bill.issue" && receipt.salt && dossierButton(id, { file: this.write.body.file, receipt }),
         hasPage && link(address("document", { kind, id }), `Open the ${kind}`),
       ),
@@ -172,6 +204,7 @@ class Signing {
     // Only these answers hold for every copy of the write, and a browser or a proxy may have sent a copy unasked.
     const isFinal = problem?.status === 409 || problem?.status === 422 || problem?.rule === "instruction-cancelled";
     this.unsettled &&= !isFinal;
+    if (isFinal && dialog.element.open) void this.forgetIfSettled();
     dialog.show(
       this.description(),
       explain(error),

@@ -1,7 +1,8 @@
 // The browser stores each write before it is sent, until its sender has seen how it ended. So after a lost reply, a reload or
 // a crash, the very same request can be sent again, and the ledger saves that once. IndexedDB has room for its document.
 // That outlasts a sign-out, and whoever sits at the browser can read it. So a write is encrypted under its sender's token.
-import { type About, presentToken, Unsendable } from "./api";
+import { type About, Unsendable } from "./api";
+import { presentToken } from "./token";
 
 export interface Write {
   /** id names it in the store. */
@@ -49,8 +50,12 @@ async function keyOf({ id }: Label): Promise<CryptoKey> {
   return crypto.subtle.deriveKey(derivation, secret, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
 }
 
-export async function keep(write: Write): Promise<void> {
+export function requireSecureContext(): void {
   if (!isSecureContext) throw new Unsendable("A browser can encrypt a write for its storage only under https, or at localhost. Open the console there.");
+}
+
+export async function keep(write: Write): Promise<void> {
+  requireSecureContext();
   try {
     const [{ id, sender, title }, iv] = [write, crypto.getRandomValues(new Uint8Array(12))];
     const encrypted = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, await keyOf(write), bytesOf(JSON.stringify(write)));

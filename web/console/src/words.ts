@@ -8,6 +8,9 @@ export const stateName = (state: string) => capital(state.replaceAll("-", " "));
 /** sentence ends a message. It keeps the first letter as it is if that may begin a name, such as bank1. */
 export const sentence = (text: string) => (/^[a-z]+ /.test(text) ? capital(text) : text) + (text.endsWith(".") ? "" : ".");
 
+/** inOrder spells out the unseen characters that would have a text read in another order than it is written in. */
+export const inOrder = (text: string) => text.replace(/\p{Bidi_Control}/gu, (control) => `\\u${control.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
 /** percent shows a share, which is in billionths, exactly. */
 export const percent = (share: number) => `${(share / 1e7).toLocaleString("en-US", { maximumFractionDigits: 7 })}%`;
 

@@ -1,6 +1,6 @@
 import { type Credit, get, type Item, type ListPage, type Step } from "./api";
 import { card, type Column, type Content, h, quiet, table } from "./dom";
-import { live, pager, placeOf, type Visit } from "./live";
+import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink, titleOf } from "./particulars";
 import { awaited, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
 import { askSteps, loadSteps, stepButtons } from "./steps";
@@ -37,10 +37,10 @@ function list(visit: Visit, which: string, title: string, empty?: string): Conte
   }
   const awaiting = which === "awaiting" ? visit.about.name : undefined;
   const rows = ({ items, credits, next }: Awaited<ReturnType<typeof load>>) => [
-    items.length > 0 ? table(items, columnsOf(credits, awaiting)) : quiet(empty),
+    items.length > 0 ? table(items, columnsOf(credits, awaiting)) : quiet(emptyPage(visit, which, next, empty)),
     pager(visit, which, next),
   ];
-  return empty ? card(title, live(visit, 3, load, rows)) : live(visit, 3, load, (data) => data.items.length > 0 && card(title, rows(data)));
+  return empty ? card(title, live(visit, 3, load, rows)) : live(visit, 3, load, (data) => (data.items.length > 0 || emptyPage(visit, which, data.next)) && card(title, rows(data)));
 }
 
 /** columnsOf returns the columns of a list of documents, or else of what awaits a member. */

@@ -3,17 +3,19 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
 import type { Gateway } from "./network";
 
 export let browser: Browser;
 let mishaps: string[] = [];
 
+export const launching = {
+  executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium || command -v chromium-browser"], { encoding: "utf8" }).trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+};
+
 before(async () => {
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium || command -v chromium-browser"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
+  browser = await chromium.launch(launching);
 });
 
 after(() => browser?.close());
@@ -25,8 +27,9 @@ afterEach(async () => {
   assert.deepEqual(found, []);
 });
 
-export async function signIn(gateway: Gateway, token = gateway.token("read"), hash = ""): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1200, height: 800 } });
+/** signIn opens a tab, by default in a browser profile of its own. */
+export async function signIn(gateway: Gateway, token = gateway.token("read"), hash = "", profile?: BrowserContext): Promise<Page> {
+  const page = await (profile ?? (await browser.newContext({ viewport: { width: 1200, height: 800 } }))).newPage();
   page.on("pageerror", (error) => mishaps.push(error.message));
   page.on("dialog", (dialog) => mishaps.push(`a script ran: ${dialog.message()}`));
   page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && mishaps.push(message.text()));
@@ -56,4 +59,22 @@ export async function picture(page: Page, name: string): Promise<void> {
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is wider than a ${shape} window`);
     assert.ok(await page.evaluate(() => [...document.querySelectorAll("dialog")].every((open) => open.scrollWidth === open.clientWidth)), `${name}'s dialog scrolls sideways`);
   }
+}
+
+export const at = (kind: string, id: string) => `#document?${new URLSearchParams({ kind, id })}`;
+export const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+
+/** fillIn gives each field, by the start of its label, a text, a choice, a file's path or a tick, and submits the form. */
+export async function fillIn(page: Page, values: Record<string, string>): Promise<void> {
+  for (const [label, value] of Object.entries(values)) {
+    const field = page.locator("dialog").getByLabel(new RegExp(`^${label}`)).first();
+    const type = await field.evaluate((control: HTMLInputElement) => control.type);
+    await (type === "file" ? field.setInputFiles(value) : type === "checkbox" ? field.press("Space") : type === "select-one" ? field.selectOption(value) : field.fill(value));
+  }
+  await page.locator("dialog form button.primary").press("Enter");
+}
+
+export async function dismiss(page: Page): Promise<void> {
+  await page.keyboard.press("Escape");
+  await page.locator("dialog").waitFor({ state: "detached" });
 }

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventForms } from "../src/events";
-import { follow, picture, save, sees, signIn } from "./browser";
+import { at, dismiss, fillIn, follow, picture, press, save, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 let network: Network;
@@ -20,8 +20,6 @@ before(async () => {
 after(() => network?.close());
 
 const inBlank = "In blank: whoever holds it";
-const at = (kind: string, id: string) => `#document?${new URLSearchParams({ kind, id })}`;
-const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 const verify = (path: string, ...flags: string[]) => network.run<Record<string, unknown>>("verify", path, "--genesis", network.path("genesis.json"), ...flags);
 const show = (kind: string, id: string) => network.as<Record<string, unknown>>("bank1", kind, "show", id);
 const changes = async (page: Page) => (await page.locator("dialog tbody tr").allInnerTexts()).map((row) => row.trim().replace(/\s*[\t\n]\s*/g, " | "));
@@ -37,16 +35,6 @@ function issue(number: string, holder: string): string {
   return `shipper1/${number}`;
 }
 
-/** fillIn gives each field, by the start of its label, a text, a choice, a file's path or a tick, and submits the form. */
-async function fillIn(page: Page, values: Record<string, string>): Promise<void> {
-  for (const [label, value] of Object.entries(values)) {
-    const field = page.locator("dialog").getByLabel(new RegExp(`^${label}`)).first();
-    const type = await field.evaluate((control: HTMLInputElement) => control.type);
-    await (type === "file" ? field.setInputFiles(value) : type === "checkbox" ? field.press("Space") : type === "select-one" ? field.selectOption(value) : field.fill(value));
-  }
-  await page.locator("dialog form button.primary").press("Enter");
-}
-
 /** act takes a step from its button to its receipt, with the keyboard. values is for a step that has a form. */
 async function act(page: Page, step: string, values?: Record<string, string>, row?: string): Promise<void> {
   await (row ? page.getByRole("row").filter({ hasText: row }) : page).getByRole("button", { name: step, exact: true }).press("Enter");
@@ -54,11 +42,6 @@ async function act(page: Page, step: string, values?: Record<string, string>, ro
   await page.getByRole("button", { name: /^Sign and/ }).press("Enter");
   await sees(page, /^(Saved|It awaits approval)\.$/);
   await dismiss(page);
-}
-
-async function dismiss(page: Page): Promise<void> {
-  await page.keyboard.press("Escape");
-  await page.locator("dialog").waitFor({ state: "detached" });
 }
 
 /** next is act on a page that has yet to learn of the last write. */
