@@ -114,7 +114,9 @@ func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
 func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.startAllAhead(30 * day)
+		began := s.now
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
+		known.Bug(t, "lead4-long-outage-delays-writes", func() error { return known.Excess("its wait", s.now-began, promisedWait, 12*time.Second) })
 		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
 	})
 }

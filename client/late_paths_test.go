@@ -1,0 +1,66 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/known"
+)
+
+// The client's region has lost its route to the leader's, and only the third region can take its writes. Detours are tried in a random order.
+func TestAClientBeyondACutRouteFindsADetourInTime(t *testing.T) {
+	var worst time.Duration
+	for range 20 {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakesOf(t, 12)
+			f.roundTrip, f.near = 160*time.Millisecond, map[string]time.Duration{}
+			region := map[string]bool{"n5": true, "n6": true, "n7": true, "n8": true}
+			for node := range region {
+				f.near[node] = time.Millisecond
+			}
+			c := f.open("", client.Options{Dial: f.dialOnly("n5")})
+			save(t, c, record(0))
+			f.change(func() {
+				f.paused = map[string]bool{"n1": true, "n2": true, "n3": true, "n4": true}
+				f.onWrite = func(call *fakeCall, request *entry.Request) {
+					if !region[call.node] {
+						call.answer(f.save(request))
+					}
+				}
+			})
+			time.AfterFunc(400*time.Millisecond, func() { f.change(func() { f.astray = region }) })
+			_, wait := save(t, c, record(1))
+			worst = max(worst, wait)
+		})
+	}
+	known.Bug(t, "rec4-route-cut-strands-own-node", func() error { return known.Excess("the worst wait", worst, 2*time.Second, 4*time.Second) })
+}
+
+// After a moment of lost packets the client tries the far leader, over a connection that has met the same loss, and so crawls.
+func TestAWriteThatCrawlsToTheLeaderIsSentAgainAtTheNearNode(t *testing.T) {
+	const crawl = 4 * time.Second
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.near = 160*time.Millisecond, map[string]time.Duration{"n2": time.Millisecond}
+		f.dead["n3"] = true
+		c := f.open("", client.Options{})
+		time.Sleep(5 * time.Second)
+		save(t, c, record(0))
+		f.change(func() {
+			f.paused = map[string]bool{"n2": true}
+			f.onWrite = func(call *fakeCall, request *entry.Request) {
+				delay := time.Duration(0)
+				if call.node == "n1" {
+					delay, f.paused = crawl, nil
+				}
+				time.AfterFunc(delay, func() { f.change(func() { call.answer(f.save(request)) }) })
+			}
+		})
+		_, wait := save(t, c, record(1))
+		known.Bug(t, "load4-lost-moment-strands-writes", func() error { return known.Excess("the wait", wait, 2*time.Second, crawl+2*time.Second) })
+		time.Sleep(crawl)
+	})
+}

@@ -1,0 +1,30 @@
+package peer
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/known"
+)
+
+// The peer may have seen the two dials cross, and so have sent its verdicts on the link that this end takes for a spare.
+func TestTheEndOfASpareLinkHasWritesSentAgain(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	m, heard := meshOf(t, c, c.Node("n1"))
+	var links [2]*link
+	for i := range links {
+		near, _ := net.Pipe()
+		links[i] = newLink(t.Context(), near, greeting{Report: c.Node("n2").Admission.Report})
+		links[i].dialled, links[i].began = i == 0, time.Time{}.Add(time.Duration(i)*(crossingTime+time.Millisecond))
+		m.add(links[i])
+		heard.await(t, "n2 up")
+	}
+	known.Bug(t, "lead4-crossed-dials-lose-verdicts", func() error {
+		if m.remove(links[0]); len(heard) == 0 {
+			return known.Symptom("the node is not told that frames may have been lost")
+		}
+		return nil
+	})
+}
