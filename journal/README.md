@@ -216,6 +216,9 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Where a log or an archive is let go](checks/what-the-ledger-lets-go.md) | Each place that deletes or overwrites entries, and why that is safe. Its part on the archive is from before packs. |
 | [Where a state is let go](checks/where-a-state-is-let-go.md) | The same for the state. |
 | [Where evidence and keys are let go](checks/where-evidence-and-keys-are-let-go.md) | The same for exports, receipts, anchors and keys. |
+| [An independent record of the core, with clock jumps and faults during changes](checks/record-with-clocks-and-changes.md) | An independent record of 0.4.0 under clock jumps and double faults, with every run. |
+| [An independent test of the clients and connectors](checks/clients-of-0.4.0-tested.md) | An independent test of the gateway, the console, HSMs and successors. |
+| [The operator's tools, tested from outside](checks/tools-of-0.4.0-tested.md) | An independent test of backup, buckets, recovery and export, two at a time. |
 
 ## Measurements
 

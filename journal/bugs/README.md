@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, and what was tried. It describes the code of its time, so a later
 [decision](../README.md) may have removed the very mechanism that it mends. A title ends with a note in brackets unless the bug was simply fixed.
-The bugs that are open today are the [known issues](../../docs/known-issues.md).
+The bugs that are open today are the [known issues](../../README.md#known-issues).
 
 ## Consensus
 
@@ -44,6 +44,13 @@ Elections, replication, changes of the voters and ledger time.
 - [A transition began while a joiner was far behind](consensus/transition-with-lagging-joiner.md)
 - [A node that had once installed a snapshot never caught up again](consensus/trickle-for-ever.md)
 - [Two minorities of clocks carried ledger time off](consensus/two-minorities-move-time.md)
+- [An offer that both sides had read as lapsed was taken](consensus/core4-lapsed-offer-taken.md)
+- [Members that reached only their own nodes did not hold ledger time](consensus/core4-own-node-members-hold-no-time.md)
+- [A leader that had stayed up leapt with voters that came back hours ahead](consensus/core4-survivor-leaps-time.md)
+- [Voters that had dropped packs passed the lead to and fro, and no write was saved](consensus/disk4-dropped-packs-lead-to-and-fro.md)
+- [A follower made another member's node say "not now" of writes that were saved](consensus/lead4-follower-says-not-now.md)
+- [A joiner ignored the clocks of members whose keys it did not know yet](consensus/rec5-joiners-drop-members-clocks.md)
+- [Clocks that went ahead in small steps carried ledger time any distance](consensus/rec5-small-steps-carry-time-off.md)
 
 ## Links
 
@@ -97,6 +104,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [Padding paid for a flood's work, so one member or leaver still took the whole leader](load/unreached-writes-pay-for-flood.md)
 - [Open watches had no bound across connections](load/watches-exhaust-memory.md)
 - [Floods from outside, and what only the machine guards (open)](load/what-only-the-machine-guards.md)
+- [Seven ways to a late write have a test, and no fix yet (open)](load/late-writes-open-in-0.5.0.md)
 
 ## Storage
 
@@ -153,6 +161,21 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [An empty stand-in displaced the true log or base](storage/stand-in-displaces-true-file.md)
 - [A start copied a whole archive file into `ledger/`, and filled that volume](storage/start-fills-ledger-volume.md)
 - [A vote spoiled a log that had only been moved](storage/vote-spoils-moved-log.md)
+- [A node that got a bucket during a migration kept its old files, and read the bucket without pause](storage/disk4-migrated-files-never-leave-disk.md)
+- [A quiet member's feed never got past history that was in buckets](storage/disk4-quiet-members-feed-never-leaves-bucket.md)
+- [A bucket that had lost its snapshot from after a loss never got another](storage/disk4-refilled-bucket-lacks-snapshot.md)
+- [A member's new node gave up its remote packs at the moment when it replaced the old one](storage/disk4-replacement-gives-up-its-bucket.md)
+- [After one failed read of its bucket, a node that had to replay mended for ever](storage/disk4-suspect-pack-mends-for-ever.md)
+- [Behind a proxy that ignored Range, a sound bucket was called damaged](storage/field4-ignored-range-called-tampering.md)
+- [On a line of 10 Mbit/s, eight uploads all timed out together](storage/field4-narrow-line-uploads-nothing.md)
+- [A proxy's 404 page passed for a lost pack](storage/field4-proxy-404-reuploads-packs.md)
+- [One abandoned feed on a slow bucket made every node's heap grow](storage/lead4-slow-bucket-feed-grows-memory.md)
+- [A void snapshot in a bucket kept its node from storing a true one](storage/ops4-void-snapshot-passes-for-current.md)
+- [A pack that had lost its end on every node cost all its entries](storage/ops5-cut-pack-costs-whole-segment.md)
+- [One wrong bit in the last copy of a pack, in a bucket, cost up to 262,144 entries](storage/ops5-flipped-bit-in-bucket-costs-sound-entries.md)
+- [Buckets under one account count as separate copies](storage/ops5-one-account-holds-all-buckets.md)
+- [Damage to a new pack on every node, before the state was saved, ended the ledger](storage/ops5-unnoticed-loss-ends-ledger.md)
+- [A node whose snapshot came from within a transition could not fill its history](storage/snapshot-in-transition-fills-nothing.md)
 
 ## Disks
 
@@ -187,6 +210,40 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [A disk in doubt voted, and the node's own disk then forgot that vote](disks/unproven-vote-forgotten.md)
 - [Two of a node's own volumes could trade places unnoticed](disks/volumes-trade-parts.md)
 - [A young joiner that loses its log counts as an empty disk](disks/young-voter-without-log.md)
+- [An operator could vouch for a copy of another node's disk, and a saved write was lost](disks/ops4-vouch-takes-another-nodes-disk.md)
+
+## Recovery
+
+Plans and orders after a lost majority, and the history that those make void.
+
+- [Old nodes that went on from a backup fooled a verifier that had the order](recovery/audit4-old-nodes-from-backup-pass-the-order.md)
+- [A plan left out a newest pack that it could not read, and said that it held everything](recovery/field4-plan-skips-unread-newest-pack.md)
+- [A member could sign for a base on a fork by leaving out --base](recovery/lead4-sign-without-base-passes-fork.md)
+- [A disk whose log had lost its end passed a recovery in silence](recovery/log-without-its-end-passes.md)
+- [One flipped bit at the end of the only export made any recovery impossible](recovery/ops4-bad-export-tail-gives-no-plan.md)
+- [All members signed a better plan with the same new nodes, and two could not install it](recovery/ops4-better-plan-signed-but-not-installable.md)
+- [After an accepted loss, a ledger with no surviving node could not be recovered from its bucket's snapshot](recovery/ops4-no-plan-past-accepted-loss.md)
+- [An overlooked observer took the order, and answered reads from the void history](recovery/ops4-overlooked-observer-serves-void-state.md)
+- [One flipped bit in a survivor's log made a recovery void every later write](recovery/ops4-plan-drops-log-past-rift.md)
+- [A plan could not use a state on a volume of its own, or on a read-only disk](recovery/ops4-plan-misses-state-on-volume.md)
+- [A plan took disks from both sides of a fork, and called one side's saved writes unsaved](recovery/ops4-plan-takes-forked-disks.md)
+- [A repeated install called a node a new voter, and left its data folder empty](recovery/ops4-repeated-install-fills-nothing.md)
+- [An order that replaced another did not tell a profile of its void writes](recovery/ops4-replaced-order-hides-void-writes.md)
+- [After a recovery, the status counted an old node's void entries](recovery/ops4-status-counts-void-entries.md)
+- [A survivor whose volume was not mounted passed for empty in a recovery](recovery/ops4-unmounted-survivor-passes-for-empty.md)
+- [A rotation that was made again after a recovery revoked another profile's key](recovery/ops4-void-rotation-revokes-wrong-key.md)
+- [An order made receipts void whose entries its base held](recovery/ops5-kept-receipts-called-void.md)
+- [Members could make an order that no node would install](recovery/ops5-order-that-no-node-takes.md)
+- [Nodes refused sound history from a transition that a recovery had overtaken](recovery/ops5-pack-of-overtaken-transition-not-shared.md)
+- [A plan could not use a pack whose index was damaged, or an export whose anchor was](recovery/ops5-plan-drops-pack-with-bad-index.md)
+- [A recovery gave up the protection against a dishonest member without asking](recovery/ops5-recovery-drops-voted-protection.md)
+- [A node that gave up a damaged log erased the sound frames after the damage](recovery/salvage-erases-sound-frames.md)
+- [A feed kept a void event when the base ended with a deposed leader's entries](recovery/sdk4-cursor-misses-void-beside-tail.md)
+- [A piped feed was told that saved events were void](recovery/sdk4-piped-cursor-voids-sound-events.md)
+- [A call that waited through a recovery kept demanding a void size](recovery/sdk4-waiting-write-misses-recovery.md)
+- [Two members could make different orders of one plan](recovery/two-orders-of-one-plan.md)
+- [Void packs in a bucket passed for the true ones](recovery/void-packs-pass-for-true.md)
+- [Three things about a recovery's plan stay open, and three more are no bugs](recovery/what-a-plan-still-cannot-do.md)
 
 ## Upgrades
 
@@ -265,6 +322,17 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [Behind a deep buffer, the client took its upload for a silent node](client/upload-behind-deep-buffer.md)
 - [The client took its own upload for a silent node](client/upload-taken-for-silence.md)
 - [One flapping follower held a bill's issue for 9 s](client/waits-on-flapping-follower.md)
+- [The copy that checked a false refusal was saved, and the caller was told "not now"](client/lead4-false-refusal-hides-saved-write.md)
+- [A session went backward after the client's machine lost power](client/lead4-session-goes-back-after-power-cut.md)
+- [A put that had timed out overwrote the same client's later, confirmed put](client/rec4-late-copy-overwrites.md)
+- [A write that timed out took another write's rule, and was then called "never sent"](client/rec4-timeout-borrows-needs-approval.md)
+- [`status` called a sound ledger dead when it could not ask the voters](client/rec5-own-node-status-calls-ledger-dead.md)
+- [A client kept a detour through a retired node, and never found its direct way](client/rec5-retired-guide-strands-client.md)
+- [A node that had missed its retirement never told its clients of the new nodes](client/rec5-retiree-hides-new-nodes.md)
+- [The repeat that a command printed while its HSM was away was a new write at each run](client/sdk5-hsm-repeat-draws-twice.md)
+- [A leaver's unapproved instructions hid those of its successor](client/sdk5-leavers-instructions-hide-successors.md)
+- [The list of issued bills was refused to a leaver, and left its bills out for its successor](client/trade4-issued-list-after-leaving.md)
+- [The carrier's list showed a lapsed offer as one that still locked the bill](client/trade4-issued-list-hides-lapse.md)
 
 ## Trade
 
@@ -313,6 +381,22 @@ Bills, credits, documents and bulk issue.
 - [What a tester found once bearer was no default](trade/titles-and-files-after-the-change.md)
 - [A void document became live again unasked](trade/void-document-live-unasked.md)
 - [A waybill to order inside an envelope was issued](trade/waybill-to-order-in-envelope.md)
+- [A title in free text made a bill to bearer](trade/lead4-free-text-title-goes-to-bearer.md)
+- [An offer's defaults sold a bill without its title](trade/lead4-offer-strands-title.md)
+- [One key could endorse or surrender a bill that needed two to be transferred](trade/lead4-one-key-passes-transfer-demand.md)
+- [A stray copy saved a cancelled transfer, and its sender had not been told of that copy](trade/rec4-cancelled-write-saved-by-stray.md)
+- [A line with "blank": false went to bearer](trade/sdk4-blank-false-goes-to-bearer.md)
+- [A sorted manifest lost the bills above its header](trade/sdk4-sorted-manifest-drops-bills.md)
+- [A bulk issue called a bill refused while its instruction waited for approval](trade/sdk5-bulk-refused-bill-is-approved.md)
+- [`bill dossier` exited 2 after it had saved its certification](trade/sdk5-dossier-exits-2-after-saving.md)
+- [After a takeover, the repeat of the leaver's presentation drew on the credit again](trade/sdk5-successor-repeat-draws-twice.md)
+- [The approval of a cancelled presentation used up another instruction](trade/trade4-approval-uses-other-instruction.md)
+- [A retry filed a cancelled presentation again once one of its bills had changed](trade/trade4-cancelled-presentation-filed-again.md)
+- [A retry saved a cancelled transfer once the demand was lifted](trade/trade4-cancelled-write-saved-by-retry.md)
+- [A cancelled offline approval later exited 0, and named its own key as the approver](trade/trade4-ended-draft-turns-saved.md)
+- [A paper bill was issued as an electronic one](trade/trade4-paper-bill-issued-to-bearer.md)
+- [No presentation with a bill could be approved](trade/trade4-presentation-never-approved.md)
+- [A preview said "refused" of a presentation that was only "not now"](trade/trade4-preview-refuses-presentation.md)
 
 ## Governance
 
@@ -360,6 +444,12 @@ Founding, votes, the guard on votes, and members' keys.
 - [A vote past the guard halted the ledger](governance/vote-past-the-guard.md)
 - [The weakest rule was the real limit on every other](governance/weakest-rule-limits-all.md)
 - [A writer key could hold off its member's votes, and its own revocation](governance/writer-key-blocks-its-revocation.md)
+- [Four voters became three without the flag that gives up the protection](governance/core4-lapsed-flag-drops-protection.md)
+- [Proposals claimed a protection that was not in force](governance/core4-proposal-claims-protection.md)
+- [A rotation to a key that could not sign blocked every later rotation](governance/field4-failed-hsm-rotation-blocks-all.md)
+- [A member that had lost its only writer key had to bring its governance key online](governance/lost-writer-key-cannot-prepare.md)
+- [A member that had left could not revoke a key from its vault](governance/trade4-leaver-cannot-prepare.md)
+- [By default, up founded a ledger that one member could fork](governance/up-founds-an-odd-set.md)
 
 ## Audit
 
@@ -397,6 +487,11 @@ Receipts, the verifiers, exports and the monitor.
 - [`--salt-from` needed the keys whose loss it is for](audit/salt-from-needs-lost-key.md)
 - [The verifier page had no name for the proof of a card](audit/verifier-lacks-op-85.md)
 - [`verify FOLDER` skipped a linked folder in silence](audit/verify-skips-linked-folder.md)
+- [Updating a dossier destroyed the proof of a void transfer](audit/audit4-dossier-update-destroys-void-receipts.md)
+- [A mistyped profile dropped the recovery order](audit/audit4-mistyped-profile-drops-order.md)
+- [An audit passed a period whose end it had not seen](audit/audit4-until-valid-though-packs-stop-early.md)
+- [Verifiers said yes to less than good title](audit/lead4-old-dossier-exits-0.md)
+- [A demand for a fresh proof passed the proof of anything](audit/lead4-verify-passes-other-bill.md)
 
 ## Back office
 
@@ -435,6 +530,12 @@ Feeds, lists, the gateway, the console and the commands.
 - [A successor's feed left out the leaver's events](back-office/successor-feed.md)
 - [Wrong answers of the commands and pages, and the kind of each](back-office/wrong-answers-of-commands-and-pages.md)
 - [Reads with too high a position held up the gateway's other callers](back-office/wrong-position-delays-others.md)
+- [A power cut at the gateway lost the record of who had asked for saved writes](back-office/lead4-write-log-lost-in-power-cut.md)
+- [The gateway called an early approval "refused", and saved the same request later](back-office/rec4-early-approval-refused.md)
+- [While its profile's disk hung, a gateway answered no write](back-office/sdk4-hung-profile-hangs-gateway-writes.md)
+- [A removed token went on reading the ledger through its open stream](back-office/sdk4-removed-token-streams-on.md)
+- [The log of writes did not name a bill whose number came from its document](back-office/sdk4-write-log-lacks-bill.md)
+- [After a full disk, a torn line in the log of writes hid the next one](back-office/sdk4-write-log-torn-line.md)
 
 ## Lab
 
@@ -451,3 +552,4 @@ The tests themselves.
 - [The race tests of `store` took 225 s, and once 691 s](lab/store-race-tests-slow.md)
 - [The fault suite could not judge back offices across a rise of apply](lab/suite-cannot-judge-rise-of-apply.md)
 - [Two tests rested on chance](lab/tests-that-rested-on-chance.md)
+- [Expected failures could hide a loss, a crash or a case that never ran](lab/expected-failures-hid-others.md)

@@ -9,16 +9,18 @@ import (
 )
 
 func TestEachKnownIssueHasItsTestAndItsLine(t *testing.T) {
-	_, worst, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
-	worst, _, _ = strings.Cut(worst, "\n## ")
-	listed := captures("(?m)^- .*\\(`([^`]+)`\\)\\.$", worst+"\n"+readFile(t, "docs/known-issues.md"))
+	_, section, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := captures("(?m)^- .*\\(`([^`]+)`\\)\\.$", section)
 
 	var tested []string
 	for _, file := range filesUnder(t, ".", "_test.go") {
 		tested = append(tested, captures(`known\.Bug\(\w+, "([^"]+)"`, readFile(t, file))...)
 	}
 	for _, script := range filesUnder(t, "internal/lab/known/testdata", "/run") {
-		tested = append(tested, path.Base(path.Dir(script)))
+		if !strings.Contains(script, "/fixed/") {
+			tested = append(tested, path.Base(path.Dir(script)))
+		}
 	}
 
 	for _, name := range listed {
@@ -28,7 +30,7 @@ func TestEachKnownIssueHasItsTestAndItsLine(t *testing.T) {
 	}
 	for _, name := range tested {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, but no line of docs/known-issues.md or the README's known issues ends in (`%[1]s`).", name)
+			t.Errorf("%s is expected to fail, but no line of the README's known issues ends in (`%[1]s`).", name)
 		}
 	}
 }
