@@ -50,13 +50,14 @@ func (t *tiles) adopt(unproved map[subtree]merkle.Hash) error {
 
 // versions returns as many entries as can be read of each file that a bundle has.
 func (t *tiles) versions(name tile) (all [][][]byte, err error) {
-	paths := []string{filepath.Join(t.dir, name.full().path())}
-	partial, err := os.ReadDir(paths[0] + ".p")
+	full := filepath.Join(t.dir, name.full().path())
+	paths := []string{full, full + stagedSuffix}
+	partial, err := os.ReadDir(full + ".p")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, file := range partial {
-		paths = append(paths, filepath.Join(paths[0]+".p", file.Name()))
+		paths = append(paths, filepath.Join(full+".p", file.Name()))
 	}
 	for _, path := range paths {
 		content, err := readFile(path, maxBundleSize)

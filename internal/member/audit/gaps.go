@@ -11,13 +11,15 @@ import (
 	"sort"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/merkle"
 )
 
 // An export may lack entries whose loss the members have accepted. It then has the hashes of the largest
 // complete subtrees in each gap, which tie the entries on both sides to one root. A tile that lies wholly in
-// a gap has no file. In any other, a lost entry is empty and an unknown hash is zero.
+// a gap has no file. In any other, a lost entry is empty and an unknown hash is zero. Nothing else may have those
+// subtrees' hashes, so they are kept twice: in gapsFile, and each in the first place that its subtree has in a tile.
 const gapsFile = "gaps.json"
 
 // gap is a range that an export lacks.
@@ -43,6 +45,11 @@ type subtree struct {
 
 func (s subtree) span() governance.Span {
 	return governance.Span{First: s.index << s.level, End: (s.index + 1) << s.level}
+}
+
+// meets tells whether any of the subtree's positions lies in some ranges.
+func (s subtree) meets(spans []copies.Span) bool {
+	return slices.ContainsFunc(spans, func(other copies.Span) bool { return other.First < s.span().End && s.span().First < other.End })
 }
 
 // subtrees divides a range into the fewest complete subtrees.
@@ -135,6 +142,33 @@ func (g gaps) fold(s subtree, row []merkle.Hash) merkle.Hash {
 	return merkle.NodeHash(g.fold(subtree{s.level - 1, 2 * s.index}, row[:half]), g.fold(subtree{s.level - 1, 2*s.index + 1}, row[half:]))
 }
 
+// stored returns what a tile holds for a node, from a row of that node's own nodes.
+func (g gaps) stored(node subtree, row []merkle.Hash) merkle.Hash {
+	if found, _ := g.within(node.span()); g.swallows(node) {
+		return found.stored(node)
+	}
+	return g.fold(node, row)
+}
+
+// stored returns what a tile holds for a node inside the gap.
+func (g gap) stored(node subtree) merkle.Hash {
+	for i, s := range subtrees(g.Span) {
+		if s.span().First == node.span().First && s.level/tileHeight == node.level/tileHeight {
+			return g.Hashes[i]
+		}
+	}
+	return merkle.Hash{}
+}
+
+// foldStored is fold by a tile alone, in which a gap's subtree is a hash with only zeros after it.
+func foldStored(row []merkle.Hash) merkle.Hash {
+	half := len(row) / 2
+	if half == 0 || row[half] == (merkle.Hash{}) {
+		return row[0]
+	}
+	return merkle.NodeHash(foldStored(row[:half]), foldStored(row[half:]))
+}
+
 // leaves returns what a tile of hashes holds for some entries.
 func (g gaps) leaves(first uint64, entries [][]byte) []merkle.Hash {
 	leaves := make([]merkle.Hash, len(entries))
@@ -146,7 +180,7 @@ func (g gaps) leaves(first uint64, entries [][]byte) []merkle.Hash {
 
 func (g gaps) leaf(position uint64, e []byte) merkle.Hash {
 	if g.has(position) {
-		return g.fold(subtree{0, position}, nil)
+		return g.stored(subtree{0, position}, nil)
 	}
 	return merkle.LeafHash(e)
 }

@@ -115,7 +115,7 @@ func (m *mender) add(level int, size uint64, hash merkle.Hash) error {
 	if err := m.compare(name, hashes, &m.staged); err != nil {
 		return err
 	}
-	return m.add(level+1, size, m.gaps.fold(subtree{(level + 1) * tileHeight, name.index}, hashes))
+	return m.add(level+1, size, m.gaps.stored(subtree{(level + 1) * tileHeight, name.index}, hashes))
 }
 
 // mendBundle takes a bundle that agrees with its tile of hashes as sound, and otherwise asks the node.
@@ -123,7 +123,7 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 	name, hashesName := tileAt(bundleLevel, index, m.held.size), tileAt(0, index, m.held.size)
 	first, whole := index*tileWidth, subtree{tileHeight, index}
 	if m.gaps.swallows(whole) {
-		return mended{leaves: make([]merkle.Hash, tileWidth), root: m.gaps.fold(whole, nil)}
+		return mended{leaves: make([]merkle.Hash, tileWidth), root: m.gaps.stored(whole, nil)}
 	}
 	entries, entriesErr := m.held.bundle(index)
 	hashes, hashesErr := m.held.readHashes(hashesName)
@@ -147,8 +147,7 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 // keepRemains copies a bundle that is about to be replaced, if it should hold entries that are given up. One wrong
 // length hides all the entries after it, and a person may yet get them out.
 func (m *mender) keepRemains(name tile) error {
-	whole := subtree{tileHeight, name.index}.span()
-	if copies.Entries(copies.Without([]copies.Span{whole}, m.givenUp)) == tileWidth {
+	if !(subtree{tileHeight, name.index}).meets(m.givenUp) {
 		return nil
 	}
 	return m.held.keepDamaged(name)
@@ -161,7 +160,11 @@ func (t *tiles) keepDamaged(name tile) error {
 	} else if err != nil {
 		return err
 	}
-	return files.Replace(filepath.Join(t.dir, fmt.Sprintf("damaged-bundle-%d-%.4x", name.index, sha256.Sum256(content))), content, 0o644)
+	return setAside(t.dir, name, content)
+}
+
+func setAside(dir string, name tile, content []byte) error {
+	return files.Replace(filepath.Join(dir, fmt.Sprintf("damaged-bundle-%d-%.4x", name.index, sha256.Sum256(content))), content, 0o644)
 }
 
 // fetchAround is fetchRun, but keeps what the folder has of lost entries.

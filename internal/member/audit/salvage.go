@@ -31,11 +31,12 @@ func findGaps(ctx context.Context, node Node, lost []copies.Span, held *tiles, s
 				return nil, fmt.Errorf("bridging the lost %v: %w", span, err)
 			}
 		}
-		if span.First >= held.size {
-			found = append(found, whole)
-			continue
+		var lacking gaps
+		if span.First < held.size {
+			lacking, err = held.salvage(whole)
+		} else {
+			lacking, err = held.salvageUnpublished(whole, size)
 		}
-		lacking, err := held.salvage(whole)
 		if err != nil {
 			return nil, err
 		}
@@ -88,14 +89,25 @@ func proveGap(ctx context.Context, node Node, span copies.Span) (gap, error) {
 }
 
 // salvage returns the parts of a lost range that the folder cannot prove. It may hold the only copy of the rest.
-func (t *tiles) salvage(lost gap) (lacking gaps, err error) {
-	s := &salvager{tiles: t, unproved: map[subtree]merkle.Hash{}, roots: map[subtree]merkle.Hash{}}
-	for i, top := range subtrees(lost.Span) {
-		s.descend(top, lost.Hashes[i])
-	}
+func (t *tiles) salvage(lost gap) (gaps, error) {
+	s := t.search(lost, t.bundle)
 	if err := t.adopt(s.unproved); err != nil {
 		return nil, err
 	}
+	return s.lacking(), s.unread
+}
+
+// search proves what it can of a lost range, with the bundles that entries gives.
+func (t *tiles) search(lost gap, entries func(index uint64) ([][]byte, error)) *salvager {
+	s := &salvager{tiles: t, entries: entries, unproved: map[subtree]merkle.Hash{}, roots: map[subtree]merkle.Hash{}}
+	for i, top := range subtrees(lost.Span) {
+		s.descend(top, lost.Hashes[i])
+	}
+	return s
+}
+
+// lacking joins the unproved parts into gaps.
+func (s *salvager) lacking() (lacking gaps) {
 	var spans []copies.Span
 	for part := range s.unproved {
 		spans = append(spans, part.span())
@@ -107,13 +119,14 @@ func (t *tiles) salvage(lost gap) (lacking gaps, err error) {
 		}
 		lacking = append(lacking, g)
 	}
-	return lacking, s.unread
+	return lacking
 }
 
 // salvager goes down from hashes that are certain. A subtree's hash can come from its entries or from a tile, so
 // damage to one of them costs nothing, and a damaged entry costs only itself. A zero hash is one that is not known.
 type salvager struct {
 	*tiles
+	entries  func(index uint64) ([][]byte, error)
 	unproved map[subtree]merkle.Hash
 	unread   error // a file that may well be sound could not be read
 
@@ -148,16 +161,21 @@ func (s *salvager) descend(part subtree, certain merkle.Hash) {
 }
 
 func (s *salvager) sources() []func(subtree) merkle.Hash {
-	return []func(subtree) merkle.Hash{s.fromTile, s.aroundGaps, s.fromEntries}
+	return []func(subtree) merkle.Hash{s.fromTile, s.aroundGaps, s.fromEntries, s.fromTileAlone}
 }
 
-func (s *salvager) fromTile(part subtree) merkle.Hash {
+func (s *salvager) fromTile(part subtree) merkle.Hash { return s.gaps.fold(part, s.row(part)) }
+
+func (s *salvager) fromTileAlone(part subtree) merkle.Hash { return foldStored(s.row(part)) }
+
+// row returns a subtree's places in its tile, which are zero if that cannot be read.
+func (s *salvager) row(part subtree) []merkle.Hash {
 	first := part.index << (part.level % tileHeight)
 	row, err := s.readHashes(tileAt(part.level/tileHeight, first/tileWidth, s.size))
 	if s.note(err); err != nil {
-		return merkle.Hash{}
+		row = make([]merkle.Hash, tileWidth)
 	}
-	return s.gaps.fold(part, row[first%tileWidth:][:1<<(part.level%tileHeight)])
+	return row[first%tileWidth:][:1<<(part.level%tileHeight)]
 }
 
 // aroundGaps is fromEntries, with the hashes that the folder has for its gaps.
@@ -192,7 +210,7 @@ func (s *salvager) fromEntries(part subtree) (hash merkle.Hash) {
 // leavesAt returns the hashes of as many entries as can be read of the bundle that has a position.
 func (s *salvager) leavesAt(position uint64) []merkle.Hash {
 	if wanted := (subtree{tileHeight, position / tileWidth}); s.loaded != wanted {
-		entries, err := s.bundle(wanted.index)
+		entries, err := s.entries(wanted.index)
 		s.note(err)
 		s.loaded, s.leaves = wanted, gaps(nil).leaves(0, entries)
 	}

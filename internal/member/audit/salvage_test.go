@@ -60,10 +60,6 @@ func TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy(t *testing.T) {
 		if strings.HasPrefix(name, "tile/entries/") {
 			continue
 		}
-		// Only gaps.json has the hash of the gap, unless a node can give it.
-		if l.lost = lose(0, 32, 200, 800); name == gapsFile {
-			l.lost = lose(0, 32, 320, 352, 400, 800)
-		}
 		for how, harm := range map[string]func(){
 			"removed": func() { must(0, os.Remove(filepath.Join(dir, name))) },
 			"flipped": func() { flip(dir, name, random.IntN(1<<20)) },
@@ -74,6 +70,36 @@ func TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy(t *testing.T) {
 				t.Fatalf("with %s %s, the folder is not as it was", name, how)
 			}
 		}
+	}
+}
+
+func TestTheTilesHaveTheHashesOfEveryGap(t *testing.T) {
+	l := found().grow("A", 2100)
+	for _, gap := range [][]governance.Span{lose(320, 352), lose(301, 302), lose(512, 1024), lose(3, 1800)} {
+		dir := t.TempDir()
+		l.lost = gap
+		l.export(t, dir)
+		must(0, os.Remove(filepath.Join(dir, gapsFile)))
+		l.lost = lose(0, 2048)
+		l.holdsAllBut(t, dir, gap, "without the file of gaps")
+	}
+}
+
+// Up to release 0.4.0, a tile had only zeros for a gap.
+func TestAnExportWithZerosForAGapOpensAndGainsItsHashes(t *testing.T) {
+	l, dir := found().grow("A", 200), t.TempDir()
+	l.lost = lose(32, 64)
+	l.export(t, dir)
+	sound, name := contents(dir), lastTile(0, 200).path()
+	old := []byte(sound[name])
+	clear(old[32*hashSize : 64*hashSize])
+	must(0, os.WriteFile(filepath.Join(dir, name), old, 0o644))
+	must(l.audit(t, dir, l.anchor()))
+	if _, _, err := Extend(t.Context(), dir, l.id(), l, quietly); err != nil {
+		t.Fatal(err)
+	}
+	if l.checkGaps(t, dir); !maps.Equal(sound, contents(dir)) {
+		t.Error("the folder differs from a new export")
 	}
 }
 

@@ -80,9 +80,9 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 		return nil, 0, err
 	}
 
-	held := furthest(from, target.Certificate.Size)
-	if endsInLoss(held.size, lost) != nil {
-		held = from
+	held, err := furthest(ctx, node, from, target.Certificate.Checkpoint, lost)
+	if err != nil {
+		return nil, 0, err
 	}
 	if !check && held.broken != nil {
 		return nil, 0, needsCheck(dir, held.broken)
@@ -107,7 +107,8 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err != nil {
 		return nil, 0, needsCheck(dir, err)
 	}
-	w.flushed, w.gaps = append(w.flushed, from.size), lacking
+	w.flushed, w.gaps, w.lost = append(w.flushed, from.size), lacking, lost
+	node = supplemented{node, held, slices.DeleteFunc(slices.Clone(lost), func(s copies.Span) bool { return s.End >= target.Certificate.Size })}
 	first := w.tree.Size()
 	for _, g := range lacking {
 		if g.First < w.tree.Size() {
@@ -193,17 +194,6 @@ func claim(dir string) error {
 		return fmt.Errorf("%s is neither empty nor an export: name a new folder", dir)
 	}
 	return files.WriteJSON(marker, unfinished{})
-}
-
-// furthest returns the tiles that an interrupted run saved if they are of use, and otherwise those published.
-func furthest(published *tiles, limit uint64) *tiles {
-	var saved unfinished
-	if files.ReadJSON(filepath.Join(published.dir, unfinishedFile), &saved) == nil && published.size < saved.Size && saved.Size <= limit {
-		if further := openTiles(published.dir, saved.Size, saved.Root); further.broken == nil {
-			return further
-		}
-	}
-	return published
 }
 
 // fetch appends a node's entries until the writer has size of them.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -28,6 +29,7 @@ type writer struct {
 	bundle  []byte
 	flushed []uint64 // sizes whose partial tiles may be on disk
 	gaps    gaps
+	lost    []copies.Span // by the nodes
 	folders map[string]bool
 	writes  errgroup.Group
 }
@@ -51,7 +53,7 @@ func resume(from *tiles) (*writer, error) {
 			return nil, err
 		}
 		for i, e := range entries {
-			if from.gaps.leaf(last.index*tileWidth+uint64(i), e) != from.edge[0][i] {
+			if !from.gaps.has(last.index*tileWidth+uint64(i)) && merkle.LeafHash(e) != from.edge[0][i] {
 				return nil, fmt.Errorf("%s does not match its hashes", last.path())
 			}
 			w.bundle = appendToBundle(w.bundle, e)
@@ -73,7 +75,8 @@ func (w *writer) skip(g gap) {
 		places := 1 << (s.level % tileHeight)
 		if level := s.level / tileHeight; places > 1 {
 			for place := range uint64(places) {
-				w.addHash(level*tileHeight, s.index*uint64(places)+place, merkle.Hash{})
+				node := subtree{level * tileHeight, s.index*uint64(places) + place}
+				w.addHash(node.level, node.index, g.stored(node))
 			}
 		}
 		w.tree.AppendSubtree(s.level, g.Hashes[i], w.addHash)
@@ -110,6 +113,9 @@ func (w *writer) write(name tile, content []byte) {
 		w.folders[filepath.Dir(path)] = true
 	}
 	w.writes.Go(func() error {
+		if name.level == bundleLevel && (subtree{tileHeight, name.index}).meets(w.lost) {
+			return replaceOnlyCopy(w.dir, name, content)
+		}
 		path := filepath.Join(w.dir, name.path())
 		if err := stage(path, content); err != nil {
 			return err

@@ -18,8 +18,7 @@ loss, which hid these bugs, and now refuses.
 
 **Cost.** A checking export reads the lost ranges that it holds twice.
 
-**What remains.** If gaps.json is destroyed and the entries on both sides of its gap are lost by the nodes too, nothing has the gap's hash.
-The sibling entries then cannot be proved, and are a gap until the file comes back. Their bytes stay.
+**What it left.** Only gaps.json had a gap's hashes: see [ops5-lost-gaps-file-costs-held-entries](ops5-lost-gaps-file-costs-held-entries.md).
 
 **Options and wrong turns.** The first design wrote gaps.json last, as before. A kill after the tiles were replaced would then have lost the
 new gap's hashes, so it is written first when a gap grows.
