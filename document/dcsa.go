@@ -69,7 +69,10 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		return nil, err
 	}
 	request := *transport
-	request.Checksum, request.Transport = d.Checksum, transport
+	request.Checksum, request.Transport, request.PlainRequest = d.Checksum, transport, true
+	for name := range whole.Members() {
+		request.PlainRequest = request.PlainRequest && requestFields[name]
+	}
 	request.addParty(Holder, outer["issueTo"])
 	request.addOwn(outer)
 	if request.DCSA && request.Doubt == "" {

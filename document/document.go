@@ -65,6 +65,8 @@ type Document struct {
 	// Transport is the transport document inside an issuance request. That is what travels on, so the
 	// issue of a bill commits to it, and not to the request.
 	Transport *Document
+	// PlainRequest means that it has a Transport, and no field around that which an issuance request does not have.
+	PlainRequest bool
 
 	slip error // why a file that is named as JSON is not
 }

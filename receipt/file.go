@@ -24,6 +24,9 @@ const (
 // that a receipt's entry does not have the form of its kind.
 var ErrMalformed = errors.New("malformed file")
 
+// ErrOtherKind is the ErrMalformed of a file that does not claim to be what was asked for. It may be sound, so this is no verdict on it.
+var ErrOtherKind = fmt.Errorf("%w", ErrMalformed)
+
 const (
 	receiptFormat     = "tidewater receipt v1"
 	anchorFormat      = "tidewater anchor v1"
@@ -164,15 +167,17 @@ func DecodeFile(file []byte, want string, limit int, into any) error {
 	}
 	format := formatOf(file)
 	if format == genesisFormat {
-		return fmt.Errorf("%w: it is a genesis, not a %q: are two files swapped?", ErrMalformed, want)
+		return fmt.Errorf("%w: it is a genesis, not a %q: are two files swapped?", ErrOtherKind, want)
 	}
 	if format == "" || format == want {
-		if err := entry.UnmarshalStrict(entry.FileText(file), into); err != nil {
+		if err := entry.UnmarshalStrict(entry.FileText(file), into); err != nil && format == "" && json.Valid(entry.FileText(file)) {
+			return fmt.Errorf("%w: %w", ErrOtherKind, err)
+		} else if err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 	}
 	if format != want {
-		return fmt.Errorf("%w: its format is %.40q, not %q", ErrMalformed, format, want)
+		return fmt.Errorf("%w: its format is %.40q, not %q", ErrOtherKind, format, want)
 	}
 	return nil
 }

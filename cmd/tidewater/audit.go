@@ -34,7 +34,8 @@ With --resume it keeps that state, and the next audit checks only the entries th
 
 After a gap of lost entries it checks hashes and signatures, and says what it could not check.
 A gap is a fault unless the export holds the members' votes for its loss. With those votes the
-command exits with 3, since later rules went unchecked. It exits with 0 if --lost names the gap.`,
+command exits with 3, since later rules went unchecked. So it does if they are too few by the rules
+from before the gap, which may have changed in it. It exits with 0 if --lost names the gap.`,
 		Example: "  tidewater audit ledger/ --genesis net/genesis.json --anchor anchor.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -54,7 +55,8 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		if err != nil {
 			return err
 		}
-		if options.Anchor, err = readIfNamed(*anchor, receipt.ParseAnchor); err != nil {
+		var anchored *receipt.Trust
+		if options.Anchor, anchored, err = g.readAnchor(*anchor); err != nil {
 			return err
 		}
 		if options.Lost, err = parseRanges(*lost); err != nil {
@@ -63,7 +65,7 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		if options.Since, options.Until, err = parsePeriod(*since, *until); err != nil {
 			return err
 		}
-		export, err := openAudited(cmd.Context(), args[0], *role, g, options)
+		export, err := openAudited(cmd.Context(), args[0], *role, g, anchored, options)
 		if err != nil {
 			return a.auditFailure(err)
 		}

@@ -11,43 +11,39 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
 
-// openAudited opens what audit is given: an export, a folder of packs, or the URL of a bucket.
-func openAudited(ctx context.Context, where string, role bool, g *trusted, options audit.Options) (*audit.Export, error) {
-	source, isBucket := bucket.Source(bucket.OpenFolder(where, g.ID())), strings.Contains(where, "://")
-	var notExport error
-	if isBucket {
+// openAudited opens what audit is given: an export, a folder of packs, or the URL of a bucket. The lineage of the user's anchor,
+// which anchored has, spares a search in packs, and serves for those that begin late.
+func openAudited(ctx context.Context, where string, role bool, g *trusted, anchored *receipt.Trust, options audit.Options) (*audit.Export, error) {
+	if strings.Contains(where, "://") {
 		b, err := bucket.Open(bucket.Settings{URL: where, Region: os.Getenv("AWS_REGION"), Role: role}, g.ID())
-		if source = b; err != nil {
+		if err != nil {
 			return nil, wrongCall("%w", err)
 		}
-	} else {
+		export, err := audit.OpenPacks(ctx, b, anchored)
+		if errors.Is(err, audit.ErrNoPacks) {
+			err = exitError{exitNotNow, fmt.Errorf("the bucket: %w; a node uploads one for each 262,144 entries", err)}
+		}
+		return export, err
+	}
+	notExport := wrongCall("%s holds no finished export, and no packs of this ledger", where)
+	if audit.HoldsExport(where) { // An anchor alone does not tell, since an auditor may keep one beside packs.
 		export, err := audit.OpenUnder(where, g.trust)
-		if notExport = err; err == nil && (options.Since != 0 || options.Until != 0) {
+		if err == nil && (options.Since != 0 || options.Until != 0) {
 			return nil, wrongCall("--since and --until need packs, since an export has no snapshots and only one certificate")
 		} else if !errors.Is(err, audit.ErrNoAnchor) {
 			return export, err
 		}
+		notExport = unopenedExport(err)
 	}
-	trust, err := g.trust, error(nil)
-	if options.Anchor != nil { // Its lineage spares the search, and serves for packs that begin late.
-		g.complete(&options.Anchor.Lineage)
-		trust, err = trust.WithAnchor(options.Anchor)
+	export, err := audit.OpenPacks(ctx, bucket.OpenFolder(where, g.ID()), anchored)
+	if errors.Is(err, audit.ErrNoPacks) {
+		err = notExport
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the anchor: %w", err)
-	}
-	export, err := audit.OpenPacks(ctx, source, trust)
-	if errors.Is(err, audit.ErrNoPacks) && isBucket {
-		return nil, exitError{exitNotNow, fmt.Errorf("the bucket: %w; a node uploads one for each 262,144 entries", err)}
-	} else if errors.Is(err, audit.ErrNoPacks) {
-		return nil, unopenedExport(notExport)
-	} else if err != nil {
-		return nil, err
-	}
-	return export, nil
+	return export, err
 }
 
 // parsePeriod reads --since and --until, either of which may be empty. A day counts whole, in UTC.

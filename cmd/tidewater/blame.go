@@ -69,7 +69,7 @@ func blame(g *trusted, paths, ledgers []string) (result blameResult, err error) 
 		}
 		g.complete(&given[i].Lineage)
 		if _, err := receipt.Verify(given[i], g.ID()); err != nil {
-			return result, fmt.Errorf("%s is not valid: %w", path, err)
+			return result, notValid(path, err)
 		}
 	}
 	for i, dir := range ledgers {
@@ -121,6 +121,12 @@ func (r blameResult) write(w io.Writer) {
 		fmt.Fprintln(w, r.Caveat)
 	}
 	if r.Proof != "" {
-		fmt.Fprintf(w, "Anyone can check this offline: tidewater blame %s/*.json --genesis genesis.json\n", shellQuote(filepath.Clean(r.Proof)))
+		var lineages []receipt.Lineage
+		for _, c := range r.Charges {
+			for _, proof := range c.Proof {
+				lineages = append(lineages, proof.Lineage)
+			}
+		}
+		fmt.Fprintf(w, "Anyone can check this offline: tidewater blame %s/*.json %s\n", shellQuote(filepath.Clean(r.Proof)), trustFlags(lineages...))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -69,7 +68,10 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 		}
 		result := comparisonResult{Old: c.older.Certificate.Size, New: c.newer.Certificate.Size}
 		proof, err := a.compare(cmd.Context(), &c)
-		if err != nil && exitStatus(err) != exitRefused {
+		if errors.Is(err, receipt.ErrVoid) { // read has found that neither file is
+			return wrongCall("no verdict: both files are valid, but a recovery has given up the checkpoint under a receipt, or that of the export. "+
+				"Renew the receipt with 'tidewater receipt', or export into a new folder. As to that checkpoint, %w", err)
+		} else if err != nil && exitStatus(err) != exitRefused {
 			return err
 		} else if err != nil {
 			result.Fork, result.Error = errors.Is(err, receipt.ErrFork), err.Error()
@@ -114,10 +116,8 @@ func (c *comparison) read(g *trusted, paths []string) error {
 		} else {
 			_, err = g.trust.WithAnchor(file.Anchor)
 		}
-		if errors.Is(err, receipt.ErrNeedsAnchor) {
-			return fmt.Errorf("no verdict on %s: %w", path, err)
-		} else if err != nil {
-			return fmt.Errorf("%s is not valid: %w", path, err)
+		if err != nil {
+			return notValid(path, err)
 		}
 	}
 	if c.id, c.trust, c.older, c.newer = g.ID(), g.trust, both[0], both[1]; c.older.Certificate.Size > c.newer.Certificate.Size {
@@ -142,6 +142,7 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 		proof = &receipt.Consistency{Old: older.Size, New: newer.Size}
 	case c.proofPath != "":
 		proof, err = readNamed(c.proofPath, receipt.ParseConsistency)
+		err = noVerdict(err)
 	case c.ledger != "":
 		export, openErr := audit.OpenUnder(c.ledger, c.trust)
 		if openErr != nil {
@@ -162,5 +163,5 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	if err != nil {
 		return nil, err
 	}
-	return proof, receipt.CheckConsistent(older, newer, proof)
+	return proof, unjoined(receipt.CheckConsistent(older, newer, proof))
 }

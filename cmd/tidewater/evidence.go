@@ -12,10 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -46,7 +48,7 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 		}
 		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
 		if err != nil {
-			return nil, unreadableIsWrongCall(err)
+			return nil, noVerdict(unreadableIsWrongCall(err))
 		}
 		if isNamed && *path != "" {
 			if own, err := governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile)); err != nil || own.ID() != genesis.ID() {
@@ -90,6 +92,48 @@ func readOrder(path string, genesis *governance.Genesis, fingerprint string) (*r
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return order, trust, nil
+}
+
+// noVerdict is for a fault in what the user has brought to judge by, such as a genesis, an anchor or a proof. That says nothing
+// against the evidence, unless it proves a fork.
+func noVerdict(err error) error {
+	if err != nil && exitStatus(err) == exitRefused && !errors.Is(err, receipt.ErrFork) {
+		return wrongCall("no verdict: %w", err)
+	}
+	return err
+}
+
+// notValid words the failure of a file's check, which may be no verdict on it.
+func notValid(path string, err error) error {
+	if exitStatus(err) != exitRefused {
+		return fmt.Errorf("no verdict on %s: %w", path, err)
+	}
+	return fmt.Errorf("%s is not valid: %w", path, err)
+}
+
+// readAnchor reads the anchor that the user has pinned, if a path is given. It returns the trust that goes with it.
+func (t *trusted) readAnchor(path string) (*receipt.Anchor, *receipt.Trust, error) {
+	anchor, err := readIfNamed(path, receipt.ParseAnchor)
+	trust := t.trust
+	if anchor != nil {
+		t.complete(&anchor.Lineage)
+		trust, err = trust.WithAnchor(anchor)
+	}
+	if errors.Is(err, receipt.ErrVoid) {
+		err = fmt.Errorf("%w. Keep it as evidence, and pin a new one with 'tidewater anchor'", err)
+	}
+	if err != nil {
+		return nil, nil, noVerdict(fmt.Errorf("the anchor: %w", err))
+	}
+	return anchor, trust, nil
+}
+
+// unjoined is for the check of a consistency proof. Anyone can make one that fails, so that proves nothing.
+func unjoined(err error) error {
+	if errors.Is(err, merkle.ErrProof) {
+		return wrongCall("%w: get a new proof from 'tidewater consistency'", err)
+	}
+	return err
 }
 
 // unreadableIsWrongCall keeps a mistyped path from looking like a forgery or a refusal to a script.
@@ -155,5 +199,21 @@ func keepFork(dir string, err error) error {
 	if saveErr != nil {
 		return exitError{exitRefused, fmt.Errorf("%w; the proof could not be saved: %w", err, saveErr)}
 	}
-	return fmt.Errorf("%w\nAnyone can check this offline: tidewater consistency %s %s --genesis genesis.json", err, shellQuote(first), shellQuote(second))
+	return fmt.Errorf("%w\nAnyone can check this offline: tidewater consistency %s %s %s", err, shellQuote(first), shellQuote(second), trustFlags(fork.First.Lineage, fork.Second.Lineage))
+}
+
+// trustFlags returns the flags with which someone who has no profile checks evidence of these lineages.
+func trustFlags(lineages ...receipt.Lineage) string {
+	var newest entry.Link
+	for _, lineage := range lineages {
+		for _, link := range lineage.Links {
+			if link.Fingerprint != nil && link.Set.Number > newest.Set.Number {
+				newest = link
+			}
+		}
+	}
+	if newest.Fingerprint == nil {
+		return "--genesis genesis.json"
+	}
+	return fmt.Sprintf("--genesis genesis.json --order order.json --fingerprint %x", newest.Fingerprint[:])
 }

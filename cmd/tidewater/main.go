@@ -136,7 +136,8 @@ func exitStatus(err error) int {
 		return chosen.status
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
-	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), client.ResultOf(err) == client.WrongCall:
+	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), errors.Is(err, receipt.ErrOtherKind),
+		client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
 	case client.ResultOf(err) == client.NotNow, errors.Is(err, sig.ErrCannotSign):
 		return exitNotNow

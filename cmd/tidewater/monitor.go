@@ -67,6 +67,7 @@ to one history, and then moves that anchor forward. It runs until it is interrup
 			return m.follow(cmd.Context(), audit.NewWatchList(c, *names), *interval, *once)
 		})
 		if _, m.last.Fork = errors.AsType[*audit.Fork](err); err != nil {
+			err = noVerdict(err)
 			m.last.Error = err.Error()
 			return a.invalid(m.last, err)
 		}

@@ -88,7 +88,7 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 			return err
 		}
 		if v.proof, err = readIfNamed(*proof, receipt.ParseConsistency); err != nil {
-			return err
+			return noVerdict(err)
 		}
 		if *bill != "" {
 			if v.demand.Bill, err = trade.NormalizeID(*bill); err != nil {
@@ -148,15 +148,9 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 }
 
 func newVerification(genesis *trusted, anchorPath, ledger string) (v *verification, err error) {
-	v = &verification{trust: genesis.trust}
-	if v.anchor, err = readIfNamed(anchorPath, receipt.ParseAnchor); err != nil {
+	v = new(verification)
+	if v.anchor, v.trust, err = genesis.readAnchor(anchorPath); err != nil {
 		return nil, err
-	}
-	if v.anchor != nil {
-		genesis.complete(&v.anchor.Lineage)
-		if v.trust, err = v.trust.WithAnchor(v.anchor); err != nil {
-			return nil, fmt.Errorf("the anchor: %w", err)
-		}
 	}
 	if ledger == "" {
 		return v, nil
@@ -164,13 +158,16 @@ func newVerification(genesis *trusted, anchorPath, ledger string) (v *verificati
 	if v.export, err = audit.OpenUnder(ledger, genesis.trust); err != nil {
 		return nil, unopenedExport(err)
 	}
+	if _, err := genesis.trust.WithAnchor(v.export.Anchor); errors.Is(err, receipt.ErrVoid) {
+		return nil, wrongCall("no verdict: keep %s as evidence, and export into a new folder, since it ends past the base of a recovery: %w", ledger, err)
+	}
 	if v.anchor != nil {
 		if err := v.export.Admits(v.anchor); err != nil {
 			return nil, fmt.Errorf("the anchor: %w", fromExport(err))
 		}
 	}
 	v.trust, err = v.trust.WithAnchor(v.export.Anchor)
-	return v, err
+	return v, noVerdict(err)
 }
 
 func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
@@ -195,7 +192,7 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 		}
 		err = fromExport(err)
 	case v.anchor != nil:
-		if err = v.anchor.Admits(proved.Checkpoint, v.proof); errors.Is(err, receipt.ErrNeedsProof) {
+		if err = unjoined(v.anchor.Admits(proved.Checkpoint, v.proof)); errors.Is(err, receipt.ErrNeedsProof) {
 			err = wrongCall("%w: add --ledger, or --proof from 'tidewater consistency'", err)
 		}
 	}
@@ -214,7 +211,7 @@ func (v *verification) holdToDemand(p *receipt.Proved) (*dossier.Finding, error)
 }
 
 func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) verdict {
-	if isUnread(readErr) {
+	if isUnread(readErr) || errors.Is(readErr, receipt.ErrOtherKind) {
 		return verdict{File: path, Error: readErr.Error(), unjudged: readErr}
 	}
 	if readErr != nil {
@@ -245,11 +242,11 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	case err == nil:
 		return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
 	case exitStatus(err) == exitRefused:
-		return verdict{File: path, Void: errors.Is(err, receipt.ErrVoid), Error: fmt.Sprintf("%s is not valid: %v", path, err)}
+		return verdict{File: path, Void: errors.Is(err, receipt.ErrVoid), Error: notValid(path, err).Error()}
 	case errors.Is(err, document.ErrNotCompared):
 		err = fmt.Errorf("%s is a true receipt, but %w", path, err)
 	default:
-		err = fmt.Errorf("no verdict on %s: %w", path, err)
+		err = notValid(path, err)
 	}
 	return verdict{File: path, Error: err.Error(), unjudged: err}
 }

@@ -21,5 +21,6 @@ The recount passes over an entry that it cannot apply, since the gap may hold th
 - A governance key that was revoked inside the gap still counts. Forging a loss then needs as many such keys as the rule asks for, and a majority of the nodes.
 - An honest loss whose own votes were lost later is called a fault. We weighed "no verdict" for votes under unknown keys, and dropped it: the nodes could make such votes up, which
   would bring the bug back. `--lost` stays as the way out, and the message says to ask the members.
+- Votes that are true but too few give no verdict, since [the gap may hold a change of members or rules](../bugs/audit/audit4-honest-loss-with-leaver-called-fault.md).
 
 A proved vote does not turn the exit status to 0. The rules of trade after the gap are still unchecked, and a script that takes 0 for a whole audit must keep being right.

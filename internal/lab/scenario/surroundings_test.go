@@ -57,9 +57,9 @@ func TestReceiptsAsWindowsSavesThemOrSwapped(t *testing.T) {
 	d.script(`
 		bank1 0 verify marked.json --genesis genesis.json --file samples/bill.json => matches
 		bank1 0 verify wide.json --anchor marked.json => Valid
-		bank1 1 verify genesis.json --genesis r.json => not a genesis; swapped
-		bank1 1 verify genesis.json => it is a genesis; swapped
-		bank1 1 verify r.json --genesis /dev/zero => larger than the limit`)
+		bank1 2 verify genesis.json --genesis r.json => not a genesis; swapped
+		bank1 2 verify genesis.json => it is a genesis; swapped
+		bank1 2 verify r.json --genesis /dev/zero => larger than the limit`)
 }
 
 func TestCommandsGoThroughAProxy(t *testing.T) {

@@ -53,6 +53,14 @@ func (s shell) write(name string, content []byte) {
 	s.check(os.WriteFile(s.path(name), content, 0o644))
 }
 
+// copyParts replaces some folders of a network by those of another copy of it.
+func (s shell) copyParts(from, to string, parts ...string) {
+	for _, part := range parts {
+		s.check(os.RemoveAll(filepath.Join(to, part)))
+		s.check(os.CopyFS(filepath.Join(to, part), os.DirFS(filepath.Join(from, part))))
+	}
+}
+
 func (s shell) command(line string) *exec.Cmd {
 	line = strings.NewReplacer("$AS", "--as net/auditors/auditor1", "$GENESIS", "--genesis net/genesis.json").Replace(line)
 	cmd := exec.Command(localnettest.Binary(s), strings.Fields(line)...)
@@ -173,12 +181,7 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 func TestTheMonitorProvesAForkOfRealNodes(t *testing.T) {
 	network := localnettest.Create(t, localnet.Options{Members: 6, Nodes: 3})
 	s := newShell(t, network.Dir)
-	copyOver := func(from, to string) {
-		for _, part := range []string{"nodes", "platform", "members", "auditors"} {
-			s.check(os.RemoveAll(filepath.Join(to, part)))
-			s.check(os.CopyFS(filepath.Join(to, part), os.DirFS(filepath.Join(from, part))))
-		}
-	}
+	copyOver := func(from, to string) { s.copyParts(from, to, "nodes", "platform", "members", "auditors") }
 	copyOver(network.Dir, s.path("backup"))
 	s.check(network.Up(t.Context()))
 	s.run(0, "record put key first --as net/members/bank1 --receipt r.json")

@@ -20,12 +20,7 @@ type Fault struct {
 
 func faultAt(position uint64, err error) *Fault { return &Fault{position, position, position, err} }
 
-func (f *Fault) Error() string {
-	if f.First < f.Last {
-		return fmt.Sprintf("position %d: %v (the hash tiles are damaged too, so the first change is between positions %d and %d)", f.Position, f.Err, f.First, f.Last)
-	}
-	return fmt.Sprintf("position %d: %v", f.Position, f.Err)
-}
+func (f *Fault) Error() string { return fmt.Sprintf("position %d: %v", f.Position, f.Err) }
 
 func (f *Fault) Unwrap() error { return f.Err }
 

@@ -20,6 +20,11 @@ func (r *replay) inLineage(position uint64, set entry.NodeSet) error {
 	return nil
 }
 
+// lacks tells whether a position lies in an export's gap, or before the packs begin.
+func (e *Export) lacks(position uint64) bool {
+	return e.tiles.gaps.has(position) || e.packs != nil && position < e.packs.first
+}
+
 // finish ties the replayed entries to the certificate, and to every other checkpoint in sight.
 func (r *replay) finish(anchor *receipt.Anchor) error {
 	c, roster := r.Anchor.Certificate, r.machine.Roster()
@@ -44,7 +49,7 @@ func (r *replay) finish(anchor *receipt.Anchor) error {
 			if err := r.recountOrder(link); err != nil {
 				return faultAt(link.Position, err)
 			}
-		} else if size := link.Certificate.Size; size <= c.Size && !r.tiles.gaps.has(size-1) {
+		} else if size := link.Certificate.Size; size <= c.Size && !r.lacks(size-1) {
 			if err := r.Holds(link.Certificate.Checkpoint); err != nil {
 				return fmt.Errorf("the link to set %d: %w", link.Set.Number, err)
 			}

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
@@ -88,9 +89,50 @@ func TestVotesThatTheNodesMadeUpExcuseNoGap(t *testing.T) {
 				l.certifyUnchecked(deciding)
 			}
 			l.lost = lose(100, 300)
+			// The true votes are one short, as they are in an honest ledger that a member has left within the gap.
 			_, err := l.auditUninformed(t)
+			wantUnsettled(t, err, steps[1:len(steps)-1])
+
+			l = found().grow("A", 600)
+			l.certifyUnchecked(request(steps[0]))
+			for _, step := range steps[1:] {
+				if vote := request(step); spoil != nil {
+					spoil(l, vote)
+					l.certifyUnchecked(vote)
+				}
+			}
+			l.lost = lose(100, 300)
+			_, err = l.auditUninformed(t)
 			wantUnproved(t, err, 100, 299)
 		})
+	}
+}
+
+// wantUnsettled wants an audit that neither passes nor accuses, and that has counted just these votes.
+func wantUnsettled(t *testing.T, err error, votes []governancetest.Step) {
+	t.Helper()
+	var names []string
+	for _, vote := range votes {
+		names = append(names, vote.Member)
+	}
+	if !errors.Is(err, ErrLossUnsettled) || !errors.Is(err, ErrUnfinished) || !strings.Contains(err.Error(), "the yes of "+strings.Join(names, ", ")+", which") {
+		t.Fatalf("the audit gives %v", err)
+	}
+}
+
+func TestALossThatHoldsAMembersRemovalIsNoFault(t *testing.T) {
+	l := found().grow("A", 150)
+	l.pass(governance.Action{Members: governance.MemberChange{Remove: []string{"insurer1"}}}).grow("A", 600)
+	loss := governance.Action{Lost: lose(100, 300)}
+	votes := l.Pass(l.machine.Roster(), loss)[1:]
+	l.pass(loss).lost = loss.Lost
+	_, err := l.auditUninformed(t)
+	wantUnsettled(t, err, votes)
+
+	l.lost = lose(100, 320)
+	_, err = l.auditUninformed(t)
+	if wantUnproved(t, err, 300, 319); strings.Contains(err.Error(), "tiles") {
+		t.Errorf("it blames sound tiles: %v", err)
 	}
 }
 
@@ -106,4 +148,20 @@ func TestMembersThatWereVotedInAfterAGapCountForItsLoss(t *testing.T) {
 	if _, err := l.auditUninformed(t); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestALossWhoseProposerJoinedWithinItIsNoFault(t *testing.T) {
+	l := found().grow("A", 150)
+	l.pass(governance.Action{Members: governance.MemberChange{Admit: []governance.Card{l.NewMember("a1", governance.Bank).Card}}}).grow("A", 600)
+	loss := governance.Action{Lost: lose(100, 300)}
+	votes := l.Pass(l.machine.Roster(), loss)[1:]
+	proposal, hash := l.Propose("a1", loss)
+	l.write("a1", proposal.Write)
+	for _, vote := range votes {
+		l.write(vote.Member, governance.Vote(hash, true))
+	}
+	l.commit()
+	l.lost = l.machine.Roster().Lost
+	_, err := l.auditUninformed(t)
+	wantUnsettled(t, err, votes)
 }

@@ -127,10 +127,11 @@ func (l *ledger) grow(tag string, size uint64) *ledger {
 // replace votes n3 out and a new node in, and carries the change through.
 func (l *ledger) replace(node string) *ledger {
 	l.NewNode(node, "bank3")
-	for _, step := range l.Pass(l.machine.Roster(), l.ChangeNodes([]string{node}, []string{"n3"})) {
-		l.write(step.Member, step.Write)
-	}
-	l.commit()
+	return l.handOver(l.ChangeNodes([]string{node}, []string{"n3"}))
+}
+
+func (l *ledger) handOver(change governance.Action) *ledger {
+	l.pass(change)
 	link := entry.Link{Position: l.size(), Set: *l.machine.Roster().Target}
 	l.apply(entry.Transition(link.Set))
 	l.commit()

@@ -114,7 +114,9 @@ func (t packTree) takeHandovers(trust *receipt.Trust, first, end uint64) (*recei
 			continue
 		}
 		link, err := entry.ParseHandover(e)
-		if err == nil {
+		if err == nil && link.Set.Number > uint64(len(trust.Sets())) {
+			continue // A set before it came by a recovery order, or before the packs begin.
+		} else if err == nil {
 			trust, err = trust.Extend([]entry.Link{link})
 		}
 		if err != nil {

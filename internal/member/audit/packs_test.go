@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/receipt"
 )
@@ -132,5 +135,39 @@ func TestPacksThatStopWithinThePeriodGiveNoVerdict(t *testing.T) {
 	}
 	if _, err := p.auditPacks(t, dir, Options{Until: reached - 1}); err != nil {
 		t.Errorf("a period that ends before the packs do gives %v", err)
+	}
+}
+
+// A set that a recovery order has brought is unknown in the same way.
+func TestAHandoverFromASetThatTheAuditorLacksIsNoFault(t *testing.T) {
+	p, dir := newPacked("A"), t.TempDir()
+	p.NewNode("n5", "bank3")
+	p.handOver(p.ChangeNodes([]string{"n5"}, []string{"n4"}))
+	p.waypoints[768] = p.grow("B", 800).newest
+	p.writePacks(dir, 704, 800)
+	if _, err := p.auditPacks(t, dir, Options{}); !errors.Is(err, ErrUnfinished) || !strings.Contains(err.Error(), "--order") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// An audit with --since begins with a state too, which it takes from a snapshot.
+func TestAnAuditThatBeginsLateNeedsNoPackOfAnEarlierChangeOfNodes(t *testing.T) {
+	p, early, late, resume := newPacked("A"), t.TempDir(), t.TempDir(), t.TempDir()
+	p.writePacks(early, 0, 448)
+	must(p.auditPacks(t, early, Options{Resume: resume}))
+	p.writePacks(late, 384, 736)
+	export := must(OpenPacks(t.Context(), bucket.OpenFolder(late, p.id()), must(p.anchor().Verify(p.id()))))
+	if report, err := export.Audit(t.Context(), p.Genesis, Options{Resume: resume, CacheBytes: 8 << 20, Progress: quietly}); err != nil || report.Size != 700 {
+		t.Errorf("it reports %+v (%v)", report, err)
+	}
+}
+
+func TestPacksBesideAnAnchorAreStillPacks(t *testing.T) {
+	p, dir := newPacked("A"), t.TempDir()
+	p.writePacks(dir, 0, 736)
+	genesis := filepath.Join(dir, "genesis.json")
+	must(0, errors.Join(os.WriteFile(genesis, p.Genesis.Marshal(), 0o600), os.WriteFile(filepath.Join(dir, AnchorFile), p.anchor().Marshal(), 0o600)))
+	if said, err := exec.Command(localnettest.Binary(t), "audit", dir, "--genesis", genesis).CombinedOutput(); err != nil || !bytes.Contains(said, []byte("first 700")) {
+		t.Errorf("%v: %s", err, said)
 	}
 }

@@ -1,19 +1,31 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
+	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
 
 // ErrLossUnproved is the fault of a gap for which the export holds no vote.
 var ErrLossUnproved = errors.New("the export lacks these entries, and does not show that the members voted to accept their loss")
+
+// ErrLossUnsettled is no verdict on a gap. Its votes are too few by the rules from before it, and it may hold a change of those.
+var ErrLossUnsettled = errors.New("the votes do not show whether the members accepted that loss")
+
+// maxLossMotions bounds the memory that made-up proposals can take.
+const maxLossMotions = 1000
 
 // recount follows governance past a gap, to learn which losses the members have accepted. The nodes alone can certify any
 // entries and call any range lost, but they cannot sign a vote. So it believes only governance keys from before the gap, and
@@ -22,10 +34,11 @@ type recount struct {
 	ledger entry.ID
 	roster *governance.Roster
 	rows   overlay
+	losses []*lossMotion
 }
 
 func newRecount(ledger entry.ID, roster *governance.Roster, before state.View) *recount {
-	return &recount{ledger, roster, overlay{under: before, kept: map[string][]byte{}, staged: map[string][]byte{}}}
+	return &recount{ledger: ledger, roster: roster, rows: overlay{under: before, kept: map[string][]byte{}, staged: map[string][]byte{}}}
 }
 
 // take is given the entries from a position on, in whole units apart from those that a gap cuts.
@@ -62,7 +75,8 @@ func (r *recount) takeOrder(e []byte) {
 
 func (r *recount) takeRequest(position uint64, unit [][]byte) {
 	header, _, _ := entry.ParseHeader(unit[0])
-	if key, _ := r.roster.Key(header.Member, header.Seal.Key); !key.Governance || key.Revoked {
+	key, known := r.roster.Key(header.Member, header.Seal.Key)
+	if known && (!key.Governance || key.Revoked) {
 		return
 	}
 	if _, err := verifyRequest(r.ledger, r.roster, unit); err != nil {
@@ -70,7 +84,11 @@ func (r *recount) takeRequest(position uint64, unit [][]byte) {
 	}
 	for i, e := range unit {
 		_, body, _ := entry.ParseHeader(e)
-		if w, err := entry.ParseWrite(body); err == nil {
+		w, err := entry.ParseWrite(body)
+		if err != nil {
+			continue
+		}
+		if r.noteLoss(header.Member, w, known); known {
 			at := rules.Context{Ledger: r.ledger, Position: position + uint64(i), Time: header.Time, Member: header.Member}
 			r.settle(governance.Apply(&r.rows, at, r.roster, w))
 		}
@@ -86,15 +104,52 @@ func (r *recount) settle(after *governance.Roster, denial error) {
 	clear(r.rows.staged)
 }
 
-// judge returns the fault of the first gap that neither a vote nor the auditor's own knowledge excuses.
-func (r *recount) judge(gaps, known []governance.Span) error {
+// judge returns the fault of the first gap that neither a vote nor the auditor's own knowledge excuses. If members have voted
+// for each such gap, though too few, there is no verdict.
+func (r *recount) judge(gaps, known []governance.Span) (unsettled error) {
+	rest := copies.Without(copies.Without(gaps, r.roster.Lost), known)
+	for _, m := range r.losses {
+		left := copies.Without(rest, m.lost)
+		if named := copies.Without(rest, left); len(named) > 0 && len(m.yes) > 0 && !r.hasClosed(m.hash) {
+			rest, unsettled = left, errors.Join(unsettled, noVerdict(fmt.Errorf("the export lacks entries %s, and %w. It holds the yes of %s, which is too few by the members and rules "+
+				"from before the gap. Either those changed in the gap, or the nodes are hiding something there: ask the members themselves, and add --lost FIRST-LAST only if they confirm the loss",
+				copies.Describe(named), ErrLossUnsettled, strings.Join(m.yes, ", "))))
+		}
+	}
 	if r.rows.err != nil {
 		return noVerdict(r.rows.err)
 	}
-	if rest := copies.Without(copies.Without(gaps, r.roster.Lost), known); len(rest) > 0 {
+	if len(rest) > 0 {
 		return &Fault{rest[0].First, rest[0].First, rest[0].End - 1, ErrLossUnproved}
 	}
-	return nil
+	return unsettled
+}
+
+// lossMotion is a proposal to accept a loss, with the members whose yes to it is proved.
+type lossMotion struct {
+	hash merkle.Hash
+	lost []governance.Span
+	yes  []string
+}
+
+// noteLoss follows proposals of a loss beside the rules. It takes one from any writer, who may have got its key
+// in the gap, since a vote signs the hash of all that is proposed.
+func (r *recount) noteLoss(member string, w entry.Write, signed bool) {
+	var motion governance.Motion
+	if w.Op == governance.OpPropose && json.Unmarshal(w.Payload, &motion) == nil && len(motion.Action.Lost) > 0 && len(r.losses) < maxLossMotions {
+		r.losses = append(r.losses, &lossMotion{hash: governance.ProposalHash(r.ledger, member, w.Ref, motion), lost: motion.Action.Lost})
+	}
+	for _, m := range r.losses {
+		if signed && w.Op == governance.OpVote && bytes.Equal(w.Payload, governance.Vote(m.hash, true).Payload) && !slices.Contains(m.yes, member) {
+			m.yes = append(m.yes, member)
+		}
+	}
+}
+
+// hasClosed tells whether the recount has seen a proposal passed, voted down or withdrawn.
+func (r *recount) hasClosed(hash merkle.Hash) bool {
+	p, err := governance.DecodeProposal(r.rows.Get(governance.ProposalKey(governance.ProposalID(hash))))
+	return err == nil && p.State != governance.Open
 }
 
 // overlay is a rules.Txn that keeps its changes in memory, over a state that it only reads.

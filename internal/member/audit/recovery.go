@@ -40,7 +40,7 @@ func (r *replay) recountOrder(link entry.Link) error {
 	if link.Position >= r.Size() {
 		return nil
 	}
-	if !r.tiles.gaps.has(link.Position) {
+	if !r.lacks(link.Position) {
 		held, err := r.Entries(link.Position, link.Position+1)
 		if err != nil {
 			return err
@@ -50,7 +50,7 @@ func (r *replay) recountOrder(link entry.Link) error {
 		}
 	}
 	for _, c := range o.Base.Listed() {
-		if err := r.Holds(entry.Checkpoint{Size: c.Size, Root: c.Root}); err != nil && !r.tiles.gaps.has(c.Size-1) {
+		if err := r.Holds(entry.Checkpoint{Size: c.Size, Root: c.Root}); err != nil && !r.lacks(c.Size-1) {
 			return fmt.Errorf("the recovery order lists a checkpoint that its base lacks: %w", err)
 		}
 	}

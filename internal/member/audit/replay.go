@@ -141,7 +141,7 @@ func (e *Export) checkFiles(anchor *receipt.Anchor) error {
 	if size := anchor.Certificate.Size; size > e.Size() && e.packs != nil {
 		return noVerdict(fmt.Errorf("the packs have %d certified entries, and do not reach the anchor's %d: give an older anchor, or wait for the next full pack", e.Size(), size))
 	} else if size > e.Size() {
-		return fmt.Errorf("the export has %d entries, and does not reach the anchor's %d: it is cut short, or older than the anchor", e.Size(), size)
+		return noVerdict(fmt.Errorf("the export has %d entries, and does not reach the anchor's %d: it is older than the anchor or cut short, so export again", e.Size(), size))
 	}
 	return nil
 }
@@ -338,6 +338,8 @@ func (r *replay) locate(err error, unitLength int) error {
 		for index := range steps(r.rooted/tileWidth, min(last, r.tiles.size-1)/tileWidth+1, 1) {
 			if _, damaged := r.tiles.hashes(0, index); damaged != nil {
 				fault.First, fault.Last = r.rooted, last
+				fault.Err = fmt.Errorf("%w (the hash tiles are damaged too, so the first change is between positions %d and %d)", fault.Err, r.rooted, last)
+				break
 			}
 		}
 	}

@@ -61,7 +61,9 @@ func (r *replay) open(ctx context.Context, config state.Config, options Options)
 	}
 	earlier, err := ReadFile(r.path(auditedFile), receipt.ParseAnchor)
 	if err == nil {
-		if err := r.Admits(earlier); err != nil {
+		if err := Compatible(r.Trust.ID(), earlier, r.Anchor); err != nil && !errors.Is(err, receipt.ErrFork) {
+			return noVerdict(fmt.Errorf("name a new folder, since it cannot go on from the earlier audit in %s: %w", r.folder, err))
+		} else if err := r.Admits(earlier); err != nil {
 			return fmt.Errorf("the earlier audit in %s: %w", r.folder, err)
 		}
 		r.machine, err = state.Open(config)

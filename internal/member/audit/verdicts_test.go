@@ -28,7 +28,7 @@ func TestWhatAnExportCannotTellIsNoVerdict(t *testing.T) {
 			t.Errorf("%s: %s", line, said)
 		}
 	}
-	s.run(1, "audit ledger $GENESIS --anchor elsewhere/new.json", "does not reach")
+	s.run(3, "audit ledger $GENESIS --anchor elsewhere/new.json", "does not reach")
 
 	s.check(os.Symlink(filepath.Join("..", "elsewhere"), s.path("receipts/linked")))
 	s.check(os.Symlink(filepath.Join("..", "receipts"), s.path("elsewhere/back")))
@@ -55,12 +55,7 @@ func TestTheMonitorWaitsForANodeThatIsSlowToAnswer(t *testing.T) {
 func TestEveryCommandProvesThatARetiredSetSignsOn(t *testing.T) {
 	network := localnettest.Create(t, localnet.Options{Members: 6, Nodes: 3})
 	s := newShell(t, network.Dir)
-	copyOver := func(from, to string) {
-		for _, part := range []string{"nodes", "platform", "members"} {
-			s.check(os.RemoveAll(filepath.Join(to, part)))
-			s.check(os.CopyFS(filepath.Join(to, part), os.DirFS(filepath.Join(from, part))))
-		}
-	}
+	copyOver := func(from, to string) { s.copyParts(from, to, "nodes", "platform", "members") }
 	founders := network.Nodes()
 	copyOver(network.Dir, s.path("backup"))
 	s.check(network.Up(t.Context()))

@@ -31,7 +31,17 @@ const shortWait = 3 * time.Second
 // watched is a node that is known to take connections, or not.
 type watched struct {
 	Node
+	peer      governance.Peer
 	connected atomic.Bool
+}
+
+// Newest corrects the node's client, which learns that a node is listed only from that node's own answer.
+func (w *watched) Newest(ctx context.Context) (*receipt.Anchor, error) {
+	anchor, err := w.Node.Newest(ctx)
+	if cause, ok := errors.AsType[*client.Error](err); ok && cause.Rule == client.RuleNoNode && w.peer.Role != governance.Retired {
+		err = fmt.Errorf("node %s has not answered", w.peer.Name)
+	}
+	return anchor, err
 }
 
 // waitFor returns the context for one question to a node.
@@ -91,7 +101,7 @@ func (u unlisted) Newest(context.Context) (*receipt.Anchor, error) {
 }
 
 func (l *WatchList) connect(peer governance.Peer) (*watched, error) {
-	genesis, profile, w := l.guide.Genesis(), *l.guide.Profile(), new(watched)
+	genesis, profile, w := l.guide.Genesis(), *l.guide.Profile(), &watched{peer: peer}
 	present := cmp.Or(profile.Addresses[peer.Name], peer.Address)
 	profile.Dir, profile.Seeds = "", nil
 	if founder, _ := genesis.Roster().Directory().Node(peer.Name); founder.Address != peer.Address {

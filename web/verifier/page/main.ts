@@ -141,7 +141,7 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
 }
 
 /** A fault in the genesis, the anchor, the order or the proof says nothing against the receipt. */
-function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
+function headline({ reason, subject, isOtherKind }: Invalid): [tone: "invalid" | "undecided", title: string] {
   if (reason === "document") return ["invalid", "The document does not match"];
   if (reason === "not-live") return ["invalid", "Not valid: the bill is not live"];
   if (reason === "other-bill") return ["invalid", "Not valid: another bill"];
@@ -150,7 +150,7 @@ function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided",
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
   if (reason === "void" && subject === "the receipt") return ["invalid", "Void"];
   if (reason.startsWith("needs-") || subject === "the consistency proof") return ["undecided", "Not proved"];
-  return ["the genesis", "the anchor", "the recovery order"].includes(subject ?? "")
+  return isOtherKind || ["the genesis", "the anchor", "the recovery order"].includes(subject ?? "")
     ? ["undecided", "No verdict"]
     : ["invalid", "Not valid"];
 }

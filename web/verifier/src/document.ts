@@ -41,6 +41,18 @@ export function checkDocument(
   return "inside";
 }
 
+const requestFields = [
+  "document",
+  "issueTo",
+  "issuanceManifestSignedContent",
+  "eBLVisualisationByCarrier",
+  "transportDocumentReplacements",
+];
+
+/** Tells whether JSON that holds a transport document has no field around it which an issuance request does not have. */
+export const isPlainRequest = (file: Uint8Array) =>
+  Object.keys(parseContainer(textOf(file)) ?? {}).every((name) => requestFields.includes(name));
+
 const textOf = (file: Uint8Array) => new TextDecoder(encodingOf(file)).decode(file);
 
 const canonicalSum = (value: object) => sha256(utf8ToBytes(canonicalize(value)!));

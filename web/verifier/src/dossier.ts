@@ -1,7 +1,7 @@
 // The section "Dossier" of docs/formats.md.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { checkDocument } from "./document.js";
+import { checkDocument, isPlainRequest } from "./document.js";
 import type { Entry, Write } from "./entry.js";
 import { follow, type Bill } from "./follow.js";
 import { demand, within } from "./invalid.js";
@@ -46,14 +46,19 @@ export function verifyDossier(inputs: DossierInputs): Finding {
   const check = receiptChecker(inputs);
 
   let [bill, last] = [undefined as Bill | undefined, undefined as Proved | undefined];
+  let insideRequest = false;
   const history = file.history.map((proof, index) => {
     last = check({ ...proof, lineage });
     const { entry, position } = last;
     demand(entry.kind === "write", "history", `the entry at position ${position} is no event of a bill`);
     bill = within(`the event at position ${position}`, () => follow(bill, entry));
-    for (const each of index === 0 ? [document, inputs.document] : []) {
-      const matched = each && within("the document", () => checkDocument(each, salt, entry.commitment, entry.event));
-      demand(matched !== "inside", "document", "the file holds the document inside other fields, which nothing proves");
+    if (index === 0) {
+      const isInside = (each: Uint8Array) =>
+        within("the document", () => checkDocument(each, salt, entry.commitment, entry.event)) === "inside";
+      const wrapped = "the file holds the document inside other fields, which nothing proves";
+      demand(!isInside(document), "document", wrapped);
+      insideRequest = inputs.document !== undefined && isInside(inputs.document);
+      demand(!insideRequest || isPlainRequest(inputs.document!), "document", wrapped);
     }
     return { position, entry, holder: bill.holder };
   });
@@ -62,7 +67,7 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     bill = certify(bill!, last.entry);
   }
   const certified = file.certification !== undefined;
-  return judgeTitle(bill!.id, bill, last!, inputs, { document, history, certified, last: last! });
+  return judgeTitle(bill!.id, bill, last!, inputs, { document, history, certified, last: { ...last!, insideRequest } });
 }
 
 /** A certification is of a number, which may have passed to another document. */

@@ -34,6 +34,8 @@ export class Invalid extends Error {
     message: string,
     /** The input at fault, such as "the receipt" or "the anchor", if it is one alone. */
     readonly subject?: string,
+    /** The file does not claim to be what its place takes. It may be sound, so this is no verdict on it. */
+    readonly isOtherKind = false,
   ) {
     super(message);
   }
@@ -49,6 +51,7 @@ export function within<T>(subject: string, check: () => T): T {
   try {
     return check();
   } catch (error) {
-    throw error instanceof Invalid ? new Invalid(error.reason, `${subject}: ${error.message}`, subject) : error;
+    if (!(error instanceof Invalid)) throw error;
+    throw new Invalid(error.reason, `${subject}: ${error.message}`, subject, error.isOtherKind);
   }
 }

@@ -46,9 +46,10 @@ export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): 
   const value = valueOf(text);
   const kind = kindOf(value);
   fits(limitOf(kind));
-  demand(kind || "format" in value, "malformed", foreign);
+  const otherKind = (message: string) => new Invalid("malformed", message, undefined, true);
+  if (!kind) throw otherKind("format" in value ? "the file's format is not one that this verifier knows" : foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
-  demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);
+  if (!kinds.includes(kind)) throw otherKind(`this file is ${name}. Check that each file is in its own place`);
   let isRounded = false;
   checkTokens(text, "malformed", (spelling) => {
     demand(/^\d{1,19}$/.test(spelling), "malformed", outOfRange(spelling));

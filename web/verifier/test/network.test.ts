@@ -241,6 +241,18 @@ test("no dossier passes a void, changed or stale document", async (t) => {
   for (const [name, [want, dossier, demand]] of Object.entries(cases)) {
     await t.test(name, () => assert.equal(judgeDossier(dossier, demand && { bill, ...demand }), want));
   }
+  await t.test("beside the issuance request that the bill was issued from", () => {
+    pack("--from requested.json --ref fourth", "requested.json");
+    const demand = { bill: "shipper1/D-3", ref: "fourth" };
+    const ours = verifyDossier({ ledger, dossier: file("requested.json"), document: file("sand.json"), ...demand });
+    const theirs = (name: string) =>
+      attempt("bank1", `verify requested.json --bill ${demand.bill} --ref ${demand.ref} --file ${name}`);
+    assert.ok(ours.last.insideRequest && JSON.parse(theirs("sand.json").stdout).inside_request);
+    writeFileSync(path("gold.json"), atob(gold));
+    assert.deepEqual([theirs("sand.json").status, theirs("gold.json").status], [0, 1]);
+    const forged = { ledger, dossier: file("requested.json"), document: file("gold.json"), ...demand };
+    assert.throws(() => verifyDossier(forged), { reason: "document" });
+  });
   await t.test("a void document beside a lone certification", () => {
     const { certification, lineage, salt } = voided;
     writeFileSync(

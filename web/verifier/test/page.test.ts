@@ -43,7 +43,7 @@ test("files can be dropped and removed, and the verdict follows them", async (t)
 
   await page.getByLabel("Remove the document").click();
   assert.match(await result(page), /^Valid receipt\n/);
-  assert.match(await choose(page, { receipt: genesis }), /^Not valid\n+The receipt: this file is a genesis/);
+  assert.match(await choose(page, { receipt: genesis }), /^No verdict\n+The receipt: this file is a genesis/);
   assert.match(
     await choose(page, { genesis: vectorPath("cases/document.json") }),
     /The genesis: this file is a receipt/,
