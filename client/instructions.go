@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
@@ -82,8 +81,6 @@ func (c *Client) Instructions(ctx context.Context, read Read, query ListQuery) (
 	if err != nil {
 		return nil, err
 	}
-	// Nobody can approve the instructions of a member that has a successor.
-	page.Items = slices.DeleteFunc(page.Items, func(item Item) bool { return len(item.For) > 0 })
 	for i, item := range page.Items {
 		if in := item.Instruction; in != nil {
 			if in.checkFiler(roster); in.FilerRevoked {

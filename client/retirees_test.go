@@ -32,8 +32,13 @@ func (r *rig) await(what string, done func() bool) {
 func TestStatusDoesNotCallALedgerDeadThatItCouldNotAsk(t *testing.T) {
 	effort.Long(t)
 	r, ctx := startRigOf(t, 4), patiently(t)
-	walled := r.openAs(r.profile("bank1"), client.Options{Ephemeral: true, Dial: only(r.lagging)})
-	r.await("a client that reaches one follower sees that a voter may fail", func() bool { return must(walled.Status(ctx)).Margin == 1 })
+	for _, reached := range r.Nodes() {
+		walled := r.openAs(r.profile("bank1"), client.Options{Ephemeral: true, Dial: only(reached)})
+		r.await("a client that reaches only "+reached+" sees that all nodes are up", func() bool {
+			status := must(walled.Status(ctx))
+			return status.Margin == 1 && !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return !n.Up })
+		})
+	}
 }
 
 func TestStatusTellsARevokedKeySoThoughARetiredNodeRuns(t *testing.T) {

@@ -77,14 +77,10 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 	for surveys := 1; ; surveys++ {
 		asked := c.network.listed().Nodes
 		status, refusal := c.survey(ctx, asked, patient, c.account)
-		if guide, found := status.guideAmong(asked); refusal == nil && found && !c.options.NoDetours {
-			if more, _ := c.survey(ctx, asked, patient, c.accountsBy(guide)); more != nil && more.Leader != "" {
-				status = more
-			}
-		}
 		if refusal != nil {
 			return nil, refusal
 		}
+		c.askByDetours(ctx, status, asked, patient)
 		current := slices.EqualFunc(asked, c.network.listed().Nodes, func(old, peer governance.Peer) bool {
 			return old.Role == peer.Role && (old.Address == peer.Address || surveys > 1)
 		})
@@ -96,20 +92,35 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 	}
 }
 
-// guideAmong returns a node that can carry the client to the others, if it has found no leader and may only be out of their reach.
-func (s *Status) guideAmong(peers []governance.Peer) (guide governance.Peer, found bool) {
-	if s == nil || s.Leader != "" {
-		return guide, false
-	}
-	isUnreached := func(p PeerAccount) bool {
-		return p.Up && slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Name == p.Name && !n.Up })
+// askByDetours completes a status with the nodes that another node hears, and that may only be out of the client's reach.
+func (c *Client) askByDetours(ctx context.Context, s *Status, peers []governance.Peer, patient bool) {
+	var guide governance.Peer
+	var unreached []governance.Peer
+	at := func(name string) int {
+		return slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Name == name })
 	}
 	for i, peer := range peers {
-		if n := &s.Nodes[i]; n.Up && peer.Role != governance.Retired && slices.ContainsFunc(n.Peers, isUnreached) {
-			return peer, true
+		var heard []governance.Peer
+		for _, p := range s.Nodes[i].Peers {
+			if j := at(p.Name); p.Up && j >= 0 && !s.Nodes[j].Up && peers[j].Role != governance.Retired && len(heard) < len(peers) {
+				heard = append(heard, peers[j])
+			}
+		}
+		if len(heard) > len(unreached) && peer.Role != governance.Retired {
+			guide, unreached = peer, heard
 		}
 	}
-	return guide, false
+	if len(unreached) == 0 || c.options.NoDetours {
+		return
+	}
+	if more, refusal := c.survey(ctx, unreached, patient, c.accountsBy(guide)); refusal == nil {
+		for _, node := range more.Nodes {
+			if node.Up {
+				s.Nodes[at(node.Name)] = node
+			}
+		}
+		s.sumUp()
+	}
 }
 
 // NodeStatus asks one node.
@@ -180,18 +191,24 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bo
 	if up == 0 && refusal != nil {
 		return nil, refusal
 	}
-	for i := range status.Nodes {
-		node := &status.Nodes[i]
-		status.Commit = max(status.Commit, node.Commit)
-		if node.Leader == node.Name && node.Term >= status.Term {
-			status.Leader, status.Term = node.Name, node.Term
+	status.sumUp()
+	return status, nil
+}
+
+// sumUp fills in what follows from the nodes' accounts.
+func (s *Status) sumUp() {
+	s.Leader, s.Term = "", 0
+	for i := range s.Nodes {
+		node := &s.Nodes[i]
+		s.Commit = max(s.Commit, node.Commit)
+		if node.Leader == node.Name && node.Term >= s.Term {
+			s.Leader, s.Term = node.Name, node.Term
 		}
 	}
-	if status.Leader == "" {
-		status.hearOfLeader()
+	if s.Leader == "" {
+		s.hearOfLeader()
 	}
-	status.History = status.countHistory()
-	return status, nil
+	s.History = s.countHistory()
 }
 
 // missesAll tells whether the nodes that have answered do not hear any of the awaited ones either.

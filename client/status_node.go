@@ -83,13 +83,11 @@ func (c *Client) account(ctx context.Context, e endpoint) (*Account, error) {
 	return account, err
 }
 
-// accountsBy asks every other node by a detour through a guide.
+// accountsBy asks by a detour through a guide.
 func (c *Client) accountsBy(guide governance.Peer) askAccount {
 	return func(ctx context.Context, e endpoint) (*Account, error) {
 		w := &c.network
-		if e.name == guide.Name {
-			return c.account(ctx, e)
-		} else if !w.enter() {
+		if !w.enter() {
 			return nil, errClosed()
 		}
 		defer c.background.Done()

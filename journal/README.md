@@ -219,6 +219,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent record of the core, with clock jumps and faults during changes](checks/record-with-clocks-and-changes.md) | An independent record of 0.4.0 under clock jumps and double faults, with every run. |
 | [An independent test of the clients and connectors](checks/clients-of-0.4.0-tested.md) | An independent test of the gateway, the console, HSMs and successors. |
 | [The operator's tools, tested from outside](checks/tools-of-0.4.0-tested.md) | An independent test of backup, buckets, recovery and export, two at a time. |
+| [An independent test of the fixes to dual control, access, the log of writes and sessions](checks/controls-and-access-fixes-tested.md) | A second test of the fixes to dual control, revocation, the log of writes and sessions. |
 
 ## Measurements
 

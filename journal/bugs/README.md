@@ -51,6 +51,8 @@ Elections, replication, changes of the voters and ledger time.
 - [A follower made another member's node say "not now" of writes that were saved](consensus/lead4-follower-says-not-now.md)
 - [A joiner ignored the clocks of members whose keys it did not know yet](consensus/rec5-joiners-drop-members-clocks.md)
 - [Clocks that went ahead in small steps carried ledger time any distance](consensus/rec5-small-steps-carry-time-off.md)
+- [Clocks that had been four minutes slow were not believed for an hour after they were set](consensus/title5-corrected-clocks-not-believed.md)
+- [One slow client at the leader held ledger time back after an outage](consensus/title5-one-slow-client-holds-time-back.md)
 
 ## Links
 
@@ -333,6 +335,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A leaver's unapproved instructions hid those of its successor](client/sdk5-leavers-instructions-hide-successors.md)
 - [The list of issued bills was refused to a leaver, and left its bills out for its successor](client/trade4-issued-list-after-leaving.md)
 - [The carrier's list showed a lapsed offer as one that still locked the bill](client/trade4-issued-list-hides-lapse.md)
+- [`status` still called unreached voters down if it had found the leader](client/title5-status-miscounts-unreached-voters.md)
 
 ## Trade
 
@@ -492,6 +495,17 @@ Receipts, the verifiers, exports and the monitor.
 - [An audit passed a period whose end it had not seen](audit/audit4-until-valid-though-packs-stop-early.md)
 - [Verifiers said yes to less than good title](audit/lead4-old-dossier-exits-0.md)
 - [A demand for a fresh proof passed the proof of anything](audit/lead4-verify-passes-other-bill.md)
+- [An audit called an accepted loss a fault if a member had left within it](audit/audit4-honest-loss-with-leaver-called-fault.md)
+- [An audit without the recovery order called true packs invalid](audit/audit4-packs-after-recovery-called-invalid.md)
+- [No period could be audited once the pack with a change of nodes was missing](audit/audit4-since-stuck-on-change-in-lost-pack.md)
+- [A fault in the auditor's own files made a true receipt invalid](audit/audit4-stale-proof-calls-receipt-invalid.md)
+- [A dossier was called invalid beside the request from which its bill was issued](audit/dossier-refuses-issuance-request.md)
+- [An export that was interrupted in void entries blamed the nodes once](audit/export-interrupted-in-void-entries.md)
+- [The command that checks a fork did not work after a recovery](audit/fork-command-lacks-order.md)
+- [The monitor said that a hung node may have retired](audit/monitor-says-hung-node-retired.md)
+- [An export blanked the only copy of lost entries, which its killed run had fetched](audit/ops5-export-overwrites-killed-runs-only-copy.md)
+- [Without gaps.json an export could not prove entries of which it had the only copy](audit/ops5-lost-gaps-file-costs-held-entries.md)
+- [A folder of packs failed its audit if it held an anchor.json](audit/packs-beside-anchor-called-invalid.md)
 
 ## Back office
 
@@ -536,6 +550,25 @@ Feeds, lists, the gateway, the console and the commands.
 - [A removed token went on reading the ledger through its open stream](back-office/sdk4-removed-token-streams-on.md)
 - [The log of writes did not name a bill whose number came from its document](back-office/sdk4-write-log-lacks-bill.md)
 - [After a full disk, a torn line in the log of writes hid the next one](back-office/sdk4-write-log-torn-line.md)
+- [The list of decided proposals vanished behind 20 open ones](back-office/console-decided-list-vanishes.md)
+- [An emptied second page said that nothing is waiting](back-office/console-empty-page-says-none.md)
+- [The console's errors named the API's fields](back-office/console-names-api-fields.md)
+- [Each of two checkers was told that her own key had approved](back-office/console-names-wrong-approver.md)
+- [A proposer's note could turn its own text round](back-office/console-obeys-direction-overrides.md)
+- [The console offered Approve for an approved instruction](back-office/console-offers-approved-instruction.md)
+- [The console saved a presentation twice from two tabs](back-office/console-saves-twice-from-two-tabs.md)
+- [The console said that nobody had issued a bill that exists](back-office/console-says-never-issued.md)
+- [The console gave no warning of a last day that is past](back-office/console-takes-past-last-day.md)
+- [The console took a vote on consequences that no longer held](back-office/console-votes-on-old-consequences.md)
+- [A gateway sent no write if it could not list the folder of its empty log](back-office/ctl5-log-in-unlistable-folder-stops-writes.md)
+- [Whoever restored a closed browser was signed in](back-office/sdk5-closed-browser-stays-signed-in.md)
+- [The console showed a former holder as certified](back-office/sdk5-console-certifies-other-holder.md)
+- [The console issued half of a bill.json as the bill](back-office/sdk5-console-issues-broken-json.md)
+- [A step was answered with the receipt of an earlier one](back-office/sdk5-console-step-answers-with-old-write.md)
+- [A new token signed with a removed token's key](back-office/sdk5-new-token-signs-with-old-profile.md)
+- [A nested null switched dual control off](back-office/sdk5-null-lifts-dual-control.md)
+- [A gateway whose key was revoked still moved bills](back-office/sdk5-revoked-gateway-writes-on.md)
+- [One person's hung HSM held up every other token that has a profile](back-office/trade4-hung-hsm-stalls-other-tokens.md)
 
 ## Lab
 

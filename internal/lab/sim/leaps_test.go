@@ -99,7 +99,7 @@ func (s *stage) restartAhead(numbers ...int) {
 
 func TestMembersThatReachOnlyTheirOwnNodesHoldLedgerTime(t *testing.T) {
 	story(t, 5, func(s *stage) {
-		s.free, s.membersReach = true, []int{4, 5}
+		s.free, s.ownerAlone, s.membersReach = true, true, []int{4, 5}
 		for n := 1; n <= 3; n++ {
 			s.restartAhead(n)
 			s.runFor(2 * time.Second)
@@ -204,5 +204,36 @@ func TestMembersThatAllReachOneFollowerHoldLedgerTime(t *testing.T) {
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 		ahead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
 		known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", ahead, 5*time.Minute, 5*time.Hour) })
+	})
+}
+
+func TestTheLeadersOwnMemberAloneStopsNoLeap(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(2 * time.Hour)
+		s.runFor(2 * time.Second)
+		s.membersReach, s.ownerAlone = []int{s.leader()}, true
+		s.runFor(2 * time.Second)
+		s.expectLedgerTime(2 * time.Hour)
+	})
+}
+
+func TestClocksThatWereMinutesSlowAreBelievedOnceTheyAreSet(t *testing.T) {
+	t.Run("they were behind the ledger", func(t *testing.T) {
+		story(t, 3, func(s *stage) {
+			s.save(1)
+			s.startAllAhead(-4 * time.Minute)
+			s.runFor(40 * time.Second)
+			s.setClocks(0)
+			s.runFor(2 * time.Second)
+			s.expectLedgerTime(0)
+		})
+	})
+	t.Run("the members agree", func(t *testing.T) {
+		story(t, 3, func(s *stage) {
+			s.membersTellTime, s.membersSkew = true, 4*time.Minute
+			s.setClocks(4 * time.Minute)
+			s.runFor(2 * time.Second)
+			s.expectLedgerTime(4 * time.Minute)
+		})
 	})
 }

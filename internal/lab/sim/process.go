@@ -67,7 +67,7 @@ func (p *process) relink(now replica.Now, name string) {
 func (w *world) clockOf(p *process) replica.Now {
 	now := replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
 	if w.membersTellTime || slices.Contains(w.membersReach, p.id+1) {
-		now.Members = epoch.Add(w.now + w.membersSkew)
+		now.Members, now.OwnerAlone = epoch.Add(w.now+w.membersSkew), w.ownerAlone
 	}
 	return now
 }

@@ -114,6 +114,7 @@ type world struct {
 	withholdHistory bool  // no hole is filled in
 	membersTellTime bool  // every node knows the members' clocks
 	membersReach    []int // or only these nodes, counted from 1
+	ownerAlone      bool  // a node hears only the member that owns it
 	membersSkew     time.Duration
 
 	trace       io.Writer

@@ -94,7 +94,10 @@ func (l *logFile) open() (err error) {
 	if l.opened, err = l.file.Stat(); err != nil || !l.opened.Mode().IsRegular() || l.opened.Size() > 0 {
 		return err
 	}
-	return files.SyncDir(filepath.Dir(l.path))
+	if err := files.SyncDir(filepath.Dir(l.path)); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil // Only those who may list a folder can sync it.
 }
 
 // writeWhole appends lines, after it has cut off the part of a line that a full disk or a crash has left. No write was sent

@@ -34,9 +34,10 @@ func (k *clock) advance(reading Now) {
 			k.lateAt = k.now
 		}
 		k.reading = reading
-		ledger := k.offsetOf(k.ledgerTime())
-		own := k.wall.read(k.offsetOf(reading.Wall), ledger, reading.Elapsed)
-		k.reading.Wall = k.check.read(own, ledger, k.offsetOf(reading.Members), reading.Members != 0).Add(reading.Elapsed)
+		ledger, members := k.offsetOf(k.ledgerTime()), k.offsetOf(reading.Members)
+		k.check.steady = max(k.check.steady, ledger)
+		own := k.wall.read(k.offsetOf(reading.Wall), witnesses{ledger, k.check.steady, members}, reading.Elapsed)
+		k.reading.Wall = k.check.read(own, members, reading.Members != 0).Add(reading.Elapsed)
 	}
 }
 

@@ -14,6 +14,8 @@ type Now struct {
 	Elapsed time.Duration // monotonic, from any origin; drives the timers
 	Wall    entry.Time    // only dates entries
 	Members entry.Time    // the median of the members' clocks, or 0 if too few have told theirs
+	// OwnerAlone says that Members is only the clock of the member that owns this node.
+	OwnerAlone bool
 }
 
 // Config describes one start of one node.

@@ -20,8 +20,7 @@ type crossCheck struct {
 }
 
 // read returns the offset to go by. Members whose clocks are slow can stop a leap, but cannot make ledger time stand still.
-func (x *crossCheck) read(own, ledger, members entry.Time, heard bool) entry.Time {
-	x.steady = max(x.steady, ledger)
+func (x *crossCheck) read(own, members entry.Time, heard bool) entry.Time {
 	limit := x.limit(own, members, heard)
 	if x.held = between(limit, own); x.held <= clockSlack {
 		x.held = 0 // as when only the members' clocks are wrong
@@ -52,7 +51,7 @@ func (d *dater) heardMembers(from string, m *Message) {
 }
 
 // weighMembers finds the members' time as all nodes have heard it, since a member need reach only its own. Each member's nodes
-// have one word. Another member's word alone does not count, or it could hold ledger time back after an outage.
+// have one word. One member's word alone does not count, or it could hold ledger time back after an outage.
 func (d *dater) weighMembers() {
 	k, byOwner := d.clock, map[string]entry.Time{}
 	directory := d.log.Roster().Directory()
@@ -64,7 +63,7 @@ func (d *dater) weighMembers() {
 	if own, _ := directory.Node(d.peers.own); k.reading.Members != 0 {
 		byOwner[own.Owner] = k.offsetOf(k.reading.Members)
 	}
-	if d.membersHeard = k.reading.Members != 0 || len(byOwner) >= 2; d.membersHeard {
+	if d.membersHeard = k.reading.Members != 0 && !k.reading.OwnerAlone || len(byOwner) >= 2; d.membersHeard {
 		d.members = slices.Sorted(maps.Values(byOwner))[len(byOwner)/2]
 	}
 }

@@ -27,20 +27,31 @@ type steadyWall struct {
 	baseAt time.Duration
 }
 
+// witnesses are the other times that can bear a step out.
+type witnesses struct {
+	ledger, steady entry.Time // the last entry's date, and that date had it kept pace
+	members        entry.Time // far in the past if none has spoken
+}
+
 // read takes the wall clock's offset, and returns the one to go by. A jump back is followed at once, since
 // it can only make ledger time wait. The offset before it is remembered, so that the way back is no jump.
 //
-// A clock that was behind the ledger was wrong, as after a boot with no battery, and any setting is better.
-func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entry.Time {
+// A clock that was behind the ledger was wrong, as after a boot with no battery, and any setting is better. A step of
+// a few minutes also counts at once if the clock was behind the ledger's pace, or if the members' clocks agree.
+func (s *steadyWall) read(offset entry.Time, w witnesses, elapsed time.Duration) entry.Time {
 	isSmall := func(o entry.Time) bool {
-		return between(s.base, o) <= longestStepOfWall && between(o, s.believed) <= clockSlack
+		longest := longestStepOfWall
+		if between(w.members, o) <= longestStepOfWall {
+			longest = clockSlack
+		}
+		return between(s.base, o) <= longest && between(o, s.believed) <= clockSlack
 	}
 	if between(s.latest, offset).Abs() > clockSlack || isSmall(s.latest) {
 		s.jumpedAt = elapsed
 	}
 	s.latest = offset
-	wasSlow := between(s.believed, ledger) > clockSlack
-	caughtUp := between(s.believed, ledger) > longestStepOfWall && between(ledger, offset).Abs() <= longestStepOfWall
+	wasSlow := between(s.believed, w.ledger) > clockSlack
+	caughtUp := between(s.believed, w.steady) > longestStepOfWall && between(w.steady, offset) <= clockSlack && !isSmall(offset) && offset > s.believed
 	settled := !isSmall(offset) && elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed || caughtUp
 	if settled || isSmall(offset) {
 		s.believed = offset

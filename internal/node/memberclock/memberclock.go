@@ -28,6 +28,7 @@ type Table struct {
 	mu       sync.Mutex
 	byMember map[string]reading
 	median   atomic.Pointer[reading] // nil while too few members have spoken
+	alone    atomic.Bool
 }
 
 // Note takes a member's clock. A lone member counts only if it owns the node, since it could otherwise
@@ -41,7 +42,7 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 	}
 	t.byMember[member] = reading{now, clock}
 	maps.DeleteFunc(t.byMember, func(_ string, r reading) bool { return now.Sub(r.taken) > keptFor })
-	if len(t.byMember) == 1 && member != owner {
+	if t.alone.Store(len(t.byMember) == 1); t.alone.Load() && member != owner {
 		t.median.Store(nil)
 		return
 	}
@@ -52,6 +53,9 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 	slices.Sort(clocks)
 	t.median.Store(&reading{now, clocks[len(clocks)/2]}) // of two in the middle the later, so that no one member holds time back
 }
+
+// IsOfOne tells whether only one member has spoken. The table may be nil.
+func (t *Table) IsOfOne() bool { return t != nil && t.alone.Load() }
 
 // Median returns the members' time at a moment, or 0 if it is not known. The table may be nil.
 func (t *Table) Median(moment time.Time) entry.Time {
