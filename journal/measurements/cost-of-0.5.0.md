@@ -1,0 +1,19 @@
+# What the fixes of 0.5.0 cost on the write path
+
+12 voters and the load generator shared one virtual machine of 32 threads (AMD EPYC) that ran nothing else. The two builds took turns, 0.4.0 first. The fixes were timed together, and not one by one.
+
+```sh
+tidewater up --dir net --nodes 12
+tidewater bench --dir net --rate 25000 --duration 30s --shared
+```
+
+| build | p50, ms | p99, ms | worst, ms | CPU of all nodes, µs a write | largest node, MiB | the threads' wait for the host, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 6.38 | 11.43 | 29 | 353 | 457 | 10.5 |
+| 5c6bcafc | 6.24 | 10.62 | 31 | 343 | 484 | 3.8 |
+| 0.4.0 | 5.99 | 12.41 | 64 | 325 | 459 | 9.7 |
+| 5c6bcafc | 6.08 | 10.28 | 29 | 338 | 483 | 0.8 |
+| 0.4.0 | 5.79 | 9.45 | 25 | 310 | 464 | 0.5 |
+| 5c6bcafc | 5.94 | 10.36 | 42 | 328 | 479 | 0.5 |
+
+The host starved the first two runs of 0.4.0, so the medians flatter the fixes. The last pair is the fair one: 10% more at the p99, and 6% more CPU.
