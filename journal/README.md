@@ -220,6 +220,9 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent test of the clients and connectors](checks/clients-of-0.4.0-tested.md) | An independent test of the gateway, the console, HSMs and successors. |
 | [The operator's tools, tested from outside](checks/tools-of-0.4.0-tested.md) | An independent test of backup, buckets, recovery and export, two at a time. |
 | [An independent test of the fixes to dual control, access, the log of writes and sessions](checks/controls-and-access-fixes-tested.md) | A second test of the fixes to dual control, revocation, the log of writes and sessions. |
+| [The gateway's and console's fixes, the stricter tests, and the arguments that no fix exists](checks/console-fixes-and-checks-tested.md) | A second test of the fixes to the gateway and console, a reading of the changed fault tests, and of the arguments that no fix exists. |
+| [An independent test of the fixes to recovery](checks/recovery-fixes-tested.md) | A second test of the fixes to plans, orders and void history. |
+| [An independent test of the fixes to title, bearer bills, ledger time and status](checks/title-and-time-fixes-tested.md) | A second test of the fixes to verdicts, bearer bills, ledger time and status. |
 
 ## Measurements
 

@@ -53,6 +53,8 @@ Elections, replication, changes of the voters and ledger time.
 - [Clocks that went ahead in small steps carried ledger time any distance](consensus/rec5-small-steps-carry-time-off.md)
 - [Clocks that had been four minutes slow were not believed for an hour after they were set](consensus/title5-corrected-clocks-not-believed.md)
 - [One slow client at the leader held ledger time back after an outage](consensus/title5-one-slow-client-holds-time-back.md)
+- [One slow voter in a bare majority backdated writes after a power cut](consensus/title5-one-slow-voter-backdates-after-restart.md)
+- [A step back of all clocks let the next step ahead count at once](consensus/title5-step-back-opens-step-ahead.md)
 
 ## Links
 

@@ -17,3 +17,18 @@ tidewater bench --dir net --rate 25000 --duration 30s --shared
 | 5c6bcafc | 5.94 | 10.36 | 42 | 328 | 479 | 0.5 |
 
 The host starved the first two runs of 0.4.0, so the medians flatter the fixes. The last pair is the fair one: 10% more at the p99, and 6% more CPU.
+
+## A gateway that keeps a log of writes
+
+The same network had one gateway with a named token, so every write was logged. The load was `tidewater bench --gateway URL --member DIR --rate 25000 --duration 15s`.
+
+| build | p50, ms | p99, ms | worst, ms | the gateway's CPU, µs a write |
+|---|---|---|---|---|
+| 0.4.0 | 7.00 | 72.96 | 223 | 230 |
+| 59fdec42 | 11.49 | 20.38 | 36 | 227 |
+| 0.4.0 | 6.35 | 12.00 | 30 | 214 |
+| 59fdec42 | 11.17 | 20.62 | 35 | 225 |
+| 0.4.0 | 6.36 | 11.75 | 24 | 212 |
+| 59fdec42 | 11.05 | 21.41 | 47 | 225 |
+
+The two syncs of the log add about 5 ms to the p50, and 9 ms to the p99. We do not know why the first run of 0.4.0 was slow.

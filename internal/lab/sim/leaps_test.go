@@ -237,3 +237,43 @@ func TestClocksThatWereMinutesSlowAreBelievedOnceTheyAreSet(t *testing.T) {
 		})
 	})
 }
+
+func TestAStepBackOpensNoStepAhead(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.save(1)
+		for _, skew := range []time.Duration{-time.Minute, 4 * time.Minute, 0} {
+			s.setClocks(skew)
+			s.runFor(2 * time.Second)
+			s.save(1)
+		}
+		s.expectLedgerTime(0)
+	})
+}
+
+func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T) {
+	lag := func(s *stage, last int) time.Duration {
+		s.startAllAhead(2 * time.Minute)
+		s.machine(3).skew = 0
+		s.restart(3)
+		for n := 4; n <= last; n++ {
+			s.kill(n)
+		}
+		s.runFor(3 * time.Second)
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+		return time.Duration(epoch.Add(s.now+2*time.Minute)-s.node(s.leader()).state.Time()) * ms
+	}
+	for name, voters := range map[string]int{"in an even set": 4, "in an odd set, with members": 5} {
+		t.Run(name, func(t *testing.T) {
+			story(t, voters, func(s *stage) {
+				s.membersTellTime, s.membersSkew = voters == 5, 2*time.Minute
+				s.expect(lag(s, voters) < time.Second, "it is dated right")
+			})
+		})
+	}
+	// To the voters this looks the same as two fast clocks, which are a minority too.
+	t.Run("in an odd set, with no members", func(t *testing.T) {
+		story(t, 5, func(s *stage) {
+			known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
+		})
+	})
+}

@@ -67,8 +67,16 @@ func (d *dater) compareClocks(leads bool) {
 		// that it knows, so that it refuses no date which a leader could fairly have chosen.
 		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
 			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
-			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept so far.
-			reached = max(reached, min(k.check.steady, middle))
+			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept, nor outweigh
+			// the members, nor half of an even set, which is no minority either.
+			borneOut := k.check.steady
+			if d.membersHeard {
+				borneOut = max(borneOut, d.members)
+			}
+			if half := (len(set.Voters) + 1) / 2; half <= len(offsets) && len(offsets) < len(set.Voters) {
+				borneOut = max(borneOut, offsets[len(offsets)-half])
+			}
+			reached = max(reached, min(borneOut, middle))
 			early, late = min(early, reached), min(late, middle)
 			if len(offsets) < min(3, set.Majority()) {
 				late = min(late, k.lateMedian) // the later of two clocks is one voter's word

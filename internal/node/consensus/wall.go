@@ -51,7 +51,7 @@ func (s *steadyWall) read(offset entry.Time, w witnesses, elapsed time.Duration)
 	}
 	s.latest = offset
 	wasSlow := between(s.believed, w.ledger) > clockSlack
-	caughtUp := between(s.believed, w.steady) > longestStepOfWall && between(w.steady, offset) <= clockSlack && !isSmall(offset) && offset > s.believed
+	caughtUp := between(s.base, w.steady) > longestStepOfWall && between(w.steady, offset) <= clockSlack && !isSmall(offset) && offset > s.believed
 	settled := !isSmall(offset) && elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed || caughtUp
 	if settled || isSmall(offset) {
 		s.believed = offset

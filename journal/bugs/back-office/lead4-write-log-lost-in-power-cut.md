@@ -17,4 +17,4 @@ open file still has the log's name. A new file's folder is synced. Tokens' files
 
 **Test.** The script `lead4-write-log-lost-in-power-cut` cuts the power of a loop device, and CI runs it. It fails on 0.4.0.
 
-**Cost.** At a gateway with named tokens, a write waits for two more syncs of the log's disk. A gateway without named tokens has no log, and pays nothing.
+**Cost.** At a gateway with named tokens, a write waits for two more syncs of the log's disk. That [adds](../../measurements/cost-of-0.5.0.md) 9 ms to the p99 at the peak. A gateway without named tokens has no log, and pays nothing.

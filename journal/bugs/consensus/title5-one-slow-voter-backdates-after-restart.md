@@ -1,0 +1,15 @@
+# One slow voter in a bare majority backdated writes after a power cut
+
+**Found by** an independent test of [the fix that keeps the ledger's pace](core4-lapsed-offer-taken.md), by a model.
+
+**How it showed.** Three voters of four came back after 40 s, one of them two minutes slow. An offer for 15 s was taken after 44 s.
+
+**Cause.** A bare majority dates by its slowest clock, or by the ledger's pace. After a start that pace begins at the last entry.
+
+**Fix.** The middle of the known clocks also counts as far as the members' clocks bear it out, or half of an even set does.
+
+**What is left.** In an odd set with under two members connected, one slow clock of a bare majority looks the same as a minority of fast ones. Time then lags, since a leap could not be undone (`slow-voter-backdates-odd-set`).
+
+**Test.** `TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut`. Its first two cases failed before the fix.
+
+**Cost.** While a voter is down, half of an even set can move ledger time ahead, as far as the members' clocks allow.
