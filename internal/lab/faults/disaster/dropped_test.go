@@ -81,7 +81,7 @@ func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 	r.must(errors.Join(err, r.Stop("n4"), os.RemoveAll(folder), os.Rename(crashed, folder)))
 	oldest := r.offload("n4")
 
-	done, err := drill.Recover(ctx, r.Network)
+	done, err := r.drill(ctx)
 	if r.must(err); done.Plan.From == 0 {
 		t.Fatal("the base begins at the genesis")
 	}

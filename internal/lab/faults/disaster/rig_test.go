@@ -38,6 +38,8 @@ type rig struct {
 	ctx  context.Context
 	stop func() // the load
 
+	recoveries []string // the fingerprints of the plans that the test has had signed, the oldest first
+
 	mu       sync.Mutex
 	receipts []*receipt.Receipt
 }
@@ -157,11 +159,20 @@ func (r *rig) survivorsLogs() (logs []merkle.Nodes) {
 	return logs
 }
 
+// drill has the members recover, and notes that for judge.
+func (r *rig) drill(ctx context.Context, sources ...string) (*drill.Recovered, error) {
+	done, err := drill.Recover(ctx, r.Network, sources...)
+	if err == nil {
+		r.recoveries = append(r.recoveries, done.Plan.Fingerprint())
+	}
+	return done, err
+}
+
 // recover kills the nodes that are left, has the members recover, and waits for writes at the clients that were open all along.
 func (r *rig) recover(sources ...string) (done *drill.Recovered, survivors []merkle.Nodes) {
 	r.must(r.Kill(r.Nodes()...))
 	survivors = r.survivorsLogs()
-	done, err := drill.Recover(r.ctx, r.Network, sources...)
+	done, err := r.drill(r.ctx, sources...)
 	r.must(err)
 	r.must(r.Up(r.ctx))
 	r.awaitWrites(300)
@@ -174,8 +185,12 @@ func (r *rig) judge(done *drill.Recovered, copies ...merkle.Nodes) (void int) {
 	_, export := r.export(asItIs)
 	report, err := export.Audit(r.ctx, r.Genesis, audit.Options{Scratch: r.t.TempDir(), Progress: func(uint64, uint64) {}})
 	r.must(err)
-	if count := len(done.Trust.Orders()); len(report.Recoveries) != count || report.Recoveries[count-1].Fingerprint != done.Plan.Fingerprint() {
-		r.t.Errorf("the audit shows the recoveries %+v", report.Recoveries)
+	var audited []string
+	for _, recovery := range report.Recoveries {
+		audited = append(audited, recovery.Fingerprint)
+	}
+	if len(audited) == 0 || !slices.Equal(audited, r.recoveries) {
+		r.t.Errorf("the audit shows the recoveries %+v, and the test has made %v", report.Recoveries, r.recoveries)
 	}
 	receipts, at := r.saved(), 0
 	for verdict := range audit.InParallel(receipts, func(e *receipt.Receipt) error { return verifyFile(done.Trust, e) }) {

@@ -30,6 +30,7 @@ import (
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/merkle"
 )
 
 const (
@@ -116,12 +117,15 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 	}
 
 	var done *drill.Recovered
+	var copies [2]merkle.Nodes // what survives each disaster
+	var keptAt [2]uint64
 	for round := range 2 {
 		kept := fmt.Sprint("kept", round)
 		position := gateway.put("cargo", kept)
+		keptAt[round] = position
 		source, stored := buckets["bank2"].Settings().URL, uint64(0)
 		if round == 0 {
-			source, _ = r.export(asItIs)
+			source, copies[round] = r.export(asItIs)
 			r.admit(admission)
 		} else {
 			r.await("the bucket has the value", func() bool {
@@ -148,9 +152,11 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 					return o.Name.First < stored || !strings.HasSuffix(key, o.Name.String())
 				})...)
 			}
+			copies[round], err = audit.OpenPacks(r.ctx, r.open(buckets["bank2"]), done.Trust)
+			r.must(err)
 		}
 
-		done, err = drill.Recover(r.ctx, r.Network, source)
+		done, err = r.drill(r.ctx, source)
 		r.must(err)
 		for _, name := range r.Nodes() {
 			r.foundWithSmallPacks(name, done)
@@ -186,7 +192,12 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 		}
 	}
 
-	r.judge(done)
+	r.judge(done, copies[:]...)
+	for round, survivor := range copies {
+		if _, err := merkle.Root(survivor, keptAt[round]+1); err != nil {
+			t.Errorf("the copy of round %d cannot be read, so judge has held nothing to it: %v", round, err)
+		}
+	}
 	events := r.eventsOf(c)
 	for _, office := range offices {
 		office.compare(events)
