@@ -80,8 +80,8 @@ func parseTable(text []byte) (lines []tableLine, err error) {
 		}
 		line.number, _ = records.FieldPos(0)
 		line.number += h.line
-		if slices.ContainsFunc(cells, swallowsLine) {
-			return nil, fmt.Errorf("line %d: a quotation mark makes one cell of the bills' lines below it: remove it, or close it on its own line", line.number)
+		if slices.ContainsFunc(cells, h.swallowsCells) {
+			return nil, fmt.Errorf("line %d: a quotation mark makes one cell of the cells or bills' lines after it: remove it, or close it in its own cell", line.number)
 		}
 		if int(records.InputOffset()) == len(body) {
 			line.fault = cmp.Or(h.checkLastLine(cells, body[len(body)-1]), line.fault)

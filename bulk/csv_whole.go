@@ -30,10 +30,14 @@ func (h header) checkTop(title [][]byte, header []byte) error {
 	return nil
 }
 
-// swallowsLine tells whether a quoted cell runs on over another bill's line, as it does between two ditto marks.
-func swallowsLine(cell string) bool {
-	end := strings.IndexAny(cell, "\r\n")
-	return end >= 0 && checksumText.MatchString(cell[end:])
+// swallowsCells tells whether a quoted cell has run on over others. It then holds a line end and a bill's checksum, in either
+// order, or it stood between two ditto marks, and so begins and ends where a cell does.
+func (h header) swallowsCells(cell string) bool {
+	if strings.ContainsAny(cell, "\r\n") && checksumText.MatchString(cell) {
+		return true
+	}
+	cell, bounds := strings.Trim(cell, " "), "\r\n"+string(h.separator)
+	return strings.ContainsRune(cell, h.separator) && strings.ContainsAny(cell[:1], bounds) && strings.ContainsAny(cell[len(cell)-1:], bounds)
 }
 
 // checkLastLine refuses a last line that may have been cut short: bank1:c1 may be what is left of bank1:c17, and an
