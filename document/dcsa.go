@@ -62,6 +62,7 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 			d.readTerms(part)
 		}
 		d.References, d.Unfit = referencesIn(whole.Value), cmp.Or(otherMessageIn(whole, outer), d.Unfit)
+		d.Doubt = doubtInUnread(whole, len(d.References) > 0)
 		return d, nil
 	}
 	transport := &Document{Checksum: form.Sum(inside.Offset), JSON: true}
@@ -75,7 +76,7 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	}
 	request.addParty(Holder, outer["issueTo"])
 	request.addOwn(outer)
-	if request.DCSA && request.Doubt == "" {
+	if request.Doubt == "" {
 		request.Doubt = doubtInRequest(outer)
 	}
 	return &request, nil
@@ -92,9 +93,7 @@ func (d *Document) readCited(whole canonical.Span, o object) error {
 	d.readTerms(o)
 	d.addOwn(o)
 	d.Unfit, d.Lacks = cmp.Or(otherMessageIn(whole, o), d.Unfit), o.lacking()
-	if d.DCSA = len(d.Lacks) == 0; d.DCSA {
-		d.Doubt = doubtIn(o)
-	}
+	d.DCSA, d.Doubt = len(d.Lacks) == 0, doubtIn(o)
 	return nil
 }
 

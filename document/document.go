@@ -58,7 +58,7 @@ type Document struct {
 
 	// Parties are those whom it names as the holder, consignee or endorsee.
 	Parties []Party
-	// Doubt is a field of a DCSA transport document that is not read, and may say something of its consignee or its order.
+	// Doubt is a field of any JSON file that is not read, and may say something of its consignee or its order.
 	Doubt string
 	// Unfit, if not nil, is why it cannot be issued as a bill.
 	Unfit error

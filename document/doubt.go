@@ -2,6 +2,8 @@ package document
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -66,6 +68,29 @@ func doubtInRequest(request object) string {
 	return ""
 }
 
+// doubtInUnread is doubtIn for JSON of an unknown form. A bill that is wrapped in it is a doubt, and one that it only cites is none.
+func doubtInUnread(whole canonical.Span, hasReference bool) (first string) {
+	isDoubt := func(value canonical.Span) bool {
+		return speaksOfTitle(value) || hasReference && len(referencesIn(value.Value)) > 0 && !onlyCites(objectOf(value))
+	}
+	index := 0
+	for item := range whole.Items() {
+		if isDoubt(item) {
+			return fmt.Sprintf("[%d]", index)
+		}
+		index++
+	}
+	for name, value := range whole.Members() {
+		name = cmp.Or(name, `""`)
+		if (first == "" || name < first) && name != "isToOrder" && roleOf(name) != Holder && !isEmpty(value) && (hasTitleWord(name) || isDoubt(value)) {
+			first = name
+		}
+	}
+	return first
+}
+
+func onlyCites(o object) bool { return o[referenceField].Value != nil && doubtIn(o) == "" }
+
 // isEmpty is namesNobody, except that false says something.
 func isEmpty(s canonical.Span) bool { return namesNobody(s) && s.Value.Kind() != 'f' }
 
@@ -82,7 +107,11 @@ func speaksOfTitle(s canonical.Span) bool {
 		text = text.Clone()
 		_ = text.Format(jsontext.PreserveRawStrings(false)) // the document has been checked
 	}
-	lower := strings.ToLower(string(text))
+	return hasTitleWord(string(text))
+}
+
+func hasTitleWord(text string) bool {
+	lower := strings.ToLower(text)
 	return slices.ContainsFunc(titleWords, func(word string) bool {
 		return strings.Contains(lower, word) && strings.Contains(otherOrders.Replace(lower), word)
 	})

@@ -95,6 +95,25 @@ func TestWhatIsNotReadOfATitleIsADoubt(t *testing.T) {
 	}
 }
 
+func TestADocumentThatIsNotWholeOrIsWrappedKeepsItsDoubt(t *testing.T) {
+	const bill = `{"transportDocumentReference": "A", "displayedToOrderText": ["EBB BANK"]}`
+	for text, doubt := range map[string]string{
+		bill:                         "displayedToOrderText",
+		`{"document": ` + bill + `}`: "displayedToOrderText",
+		`{"document": {"transportDocumentReference": "A"}, "empfaenger": "Ebb"}`:                     "empfaenger",
+		`{"credentialSubject": ` + bill + `}`:                                                        "credentialSubject",
+		`{"z": "to order", "a": 1, "b": [{"transportDocumentReference": "A", "empfaenger": "Ebb"}]}`: "b",
+		`{"ConsigneeName": "Ebb"}`:                                                                   "ConsigneeName",
+		`[1, ` + bill + `]`:                                                                          "[1]",
+		`{"transportDocumentReference": "A", "isToOrder": true}`:                                     "",
+		`{"scan": 1, "isToOrder": true, "consignee": null}`:                                          "",
+	} {
+		if d, err := ParseJSON([]byte(text)); err != nil || d.Doubt != doubt {
+			t.Errorf("%s gives %+v, %v", text, d, err)
+		}
+	}
+}
+
 func TestDCSAsOtherMessagesAreUnfit(t *testing.T) {
 	messages := []string{`{"carrierBookingRequestReference": "R"}`, `{"transportDocumentStatus": "APPROVED"}`}
 	for field := range maps.Keys(otherMessages) {
