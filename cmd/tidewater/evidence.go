@@ -50,14 +50,16 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 		if err != nil {
 			return nil, noVerdict(unreadableIsWrongCall(err))
 		}
-		if isNamed && *path != "" {
-			if own, err := governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile)); err != nil || own.ID() != genesis.ID() {
+		hasProfile := a.as != "" // of this ledger, for all that is known
+		if hasProfile && *path != "" {
+			own, err := governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile))
+			if hasProfile = err != nil || own.ID() == genesis.ID(); isNamed && (err != nil || !hasProfile) {
 				return nil, wrongCall("--as %s is no profile of the ledger that --genesis names", a.as)
 			}
 		}
 		t := &trusted{Genesis: genesis}
 		if *order != "" {
-			if _, t.trust, err = readOrder(*order, genesis, *fingerprint); err == nil && isNamed {
+			if _, t.trust, err = readOrder(*order, genesis, *fingerprint); err == nil && hasProfile {
 				_, err = installed.Has(a.as, genesis, t.trust) // An earlier order must not hide the profile's.
 			}
 		} else if t.trust, err = installed.Trust(a.as, genesis); *path != "" && !isNamed && errors.Is(err, receipt.ErrOtherLedger) {
