@@ -3,6 +3,7 @@ package trade
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"tidewater.example/tidewater/entry"
@@ -110,13 +111,7 @@ func (s *step) endRow(row *rules.Change, h *History, versioned bool) {
 func (s *step) positionOf(key []byte, h *History, version uint64) uint64 {
 	marks := h.Recent()
 	if version < h.recentVersion() {
-		page := func(number int) []Mark {
-			pageKey := PageKey(key, uint64(number))
-			marks, err := DecodePage(s.rows.Get(pageKey))
-			mustDecode(pageKey, err)
-			return marks
-		}
-		marks = page(sort.Search(int(h.Pages()), func(number int) bool { return page(number)[PageEvents-1].Version > version }))
+		marks = s.page(key, sort.Search(int(h.Pages()), func(number int) bool { return s.page(key, number)[PageEvents-1].Version > version }))
 	}
 	for _, mark := range marks {
 		if mark.Version > version {
@@ -124,6 +119,29 @@ func (s *step) positionOf(key []byte, h *History, version uint64) uint64 {
 		}
 	}
 	panic(fmt.Sprintf("the history of row %q lacks version %d", key, version))
+}
+
+// hasEventAt tells whether the entry at a position is in a document's history. It reads as few pages as positionOf.
+func (s *step) hasEventAt(kind Kind, id string, position uint64) bool {
+	key := s.key(kind, id)
+	row := s.rows.Get(key)
+	if row == nil {
+		return false
+	}
+	h, err := DecodeHistory(kind, row)
+	mustDecode(key, err)
+	marks := h.Recent()
+	if number := sort.Search(int(h.Pages()), func(number int) bool { return s.page(key, number)[PageEvents-1].Position >= position }); number < int(h.Pages()) {
+		marks = s.page(key, number)
+	}
+	return slices.ContainsFunc(marks, func(m Mark) bool { return m.Position == position })
+}
+
+func (s *step) page(key []byte, number int) []Mark {
+	pageKey := PageKey(key, uint64(number))
+	marks, err := DecodePage(s.rows.Get(pageKey))
+	mustDecode(pageKey, err)
+	return marks
 }
 
 // earlier is the answer to a write whose version has been used.

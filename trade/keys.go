@@ -65,13 +65,20 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 		return
 	}
 	visit(appendKey(scratch[:0], op.kind, w.Document))
-	if op.fields&hasDrawing == 0 {
+	if op.fields&hasDrawing == 0 && (w.Ref == "" || op.kind == KindRecord) {
 		return
 	}
-	if e, err := ParseEvent(w); err == nil {
+	e, err := ParseEvent(w)
+	if err != nil {
+		return
+	}
+	if op.fields&hasDrawing != 0 {
 		visit(appendDrawingKey(scratch[:0], e.Document, e.Drawing))
-		for _, bill := range e.Bills {
-			visit(appendKey(scratch[:0], KindBill, bill.ID))
-		}
+	}
+	for _, bill := range e.Bills {
+		visit(appendKey(scratch[:0], KindBill, bill.ID))
+	}
+	if e.For != "" && w.Ref != "" {
+		visit(rules.AppendReferenceKey(scratch[:0], e.For, w.Ref))
 	}
 }

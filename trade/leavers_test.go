@@ -1,8 +1,12 @@
 package trade_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -25,4 +29,39 @@ func TestNobodyWaitsToDoInALeaversNameWhatALeaverMayNot(t *testing.T) {
 		line{saved, "shipper2", present(creditID, "1", nil)},
 		line{"refused member-left", "bank3", inNameOf("bank2", honour)},
 		line{"not now not-successor", "bank3", inNameOf("bank1", honour)})
+}
+
+func TestASuccessorsRepeatIsNotSavedAgain(t *testing.T) {
+	draw := func(credit, ref, number string) entry.Write {
+		return trade.Present(credit, ref, trade.Presentation{Drawing: number, Share: 1})
+	}
+	for version := 2; version <= trade.StrictControlsVersion; version++ {
+		w := newWorld()
+		w.setVersion(version)
+		for _, id := range []string{"bank1/S", "bank1/T"} {
+			w.want(t, saved, "bank1", trade.IssueCredit(id, trade.CreditParties{Beneficiary: party("bank2")}, lasting))
+		}
+		const drawings = 2*trade.PageEvents + 3
+		for i := range drawings {
+			ref := fmt.Sprint(i)
+			w.rows[string(rules.AppendReferenceKey(nil, "bank2", ref))] = entry.AppendUint(nil, w.position) // as a node does
+			w.want(t, saved, "bank2", draw("bank1/S", ref, ref))
+		}
+		w.succeed("bank2", "bank3")
+		for i := range drawings {
+			repeat := inNameOf("bank2", draw("bank1/S", fmt.Sprint(i), "AGAIN"))
+			denial, _ := errors.AsType[*rules.Denial](w.lead("bank3", repeat))
+			if denial == nil || denial.Rule != trade.RuleConflict || denial.Final != (version >= 5) || (w.try("bank3", repeat) == nil) != (version < 5) {
+				t.Fatalf("under version %d, the repeat of drawing %d gets %v", version, i, denial)
+			}
+		}
+		if err := errors.Join(w.lead("bank3", inNameOf("bank2", draw("bank1/T", "0", "OTHER"))), w.lead("bank3", inNameOf("bank2", draw("bank1/S", "new", "NEW")))); err != nil {
+			t.Fatal(err)
+		}
+		if version >= 5 {
+			w.setMember("bank4", false)
+			w.succeed("bank2", "bank4")
+			w.want(t, "refused conflict", "bank4", inNameOf("bank2", draw("bank1/S", "new", "AGAIN")))
+		}
+	}
 }

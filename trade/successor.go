@@ -1,6 +1,10 @@
 package trade
 
-import "tidewater.example/tidewater/rules"
+import (
+	"encoding/binary"
+
+	"tidewater.example/tidewater/rules"
+)
 
 // checkSuccessor requires that the signer acts for the member that the write names.
 func (s *step) checkSuccessor() error {
@@ -13,6 +17,27 @@ func (s *step) checkSuccessor() error {
 	denial := rules.NotNow(RuleNotSuccessor, "only the successor of %s may write in its name, and no vote has made %s that", name, s.signer)
 	denial.Final = name == s.signer || signer.Left || known && leaver.Class != signer.Class // no vote ever could
 	return denial
+}
+
+// useInheritedRef uses up a write's reference for the leaver in whose name it acts, as the node does for its signer. It denies the
+// write if that name has used the reference on the same document. A use on another is no repeat, since two members' references may meet.
+func (s *step) useInheritedRef() error {
+	e := &s.event
+	key := rules.AppendReferenceKey(nil, e.For, e.Ref)
+	row := s.rows.Get(key)
+	if row == nil {
+		if !s.beforeVersion5() {
+			s.sketcher.Put(key, 0).AppendPosition()
+		}
+		return nil
+	}
+	position, _ := binary.Uvarint(row)
+	if !s.hasEventAt(KindOf(e.Op), e.Document, position) {
+		return nil
+	}
+	denial := rules.Refuse(RuleConflict, "a write to %s under reference %q is saved already in the name of %s, at position %d", e.Document, e.Ref, e.For, position)
+	denial.Final = !s.beforeVersion5()
+	return s.fromVersion5(denial)
 }
 
 func (s *step) hasLeft(name string) bool {

@@ -95,6 +95,9 @@ func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32,
 	var s step // a literal would be built and then copied
 	s.sketcher, s.rows, s.Member, s.signer, s.signingKey, s.roster, s.write = sketcher, rows, member, member, key, roster, w
 	err := s.apply()
+	if err == nil && s.event.For != "" && w.Ref != "" {
+		err = s.useInheritedRef()
+	}
 	if s.controlled {
 		err = s.checkControls(err)
 	}

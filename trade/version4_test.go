@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -103,4 +104,24 @@ func TestPresentationFiledUnderVersion4IsApprovedUnderVersion5(t *testing.T) {
 	w.signs(t, checker, "not now apply-version", approved(present, anyKey, checker, 1))
 	w.setVersion(trade.StrictControlsVersion)
 	w.signs(t, checker, "saved", approved(present, anyKey, checker, 1))
+}
+
+// A client of 0.4.0 repeats a presentation with its bills' present versions, and does not look for an earlier filing.
+func TestACancelledPresentationStaysSoOnceItsBillHasChanged(t *testing.T) {
+	w := controlled(t)
+	w.setVersion(trade.StrictControlsVersion)
+	w.want(t, "saved", "bank2", trade.IssueCredit("bank2/L", trade.CreditParties{Beneficiary: party("bank1")}, trade.CreditTerms{Expiry: trade.MaxExpiry, Cap: trade.Whole}))
+	present := func(version uint64) entry.Write {
+		return trade.Present("bank2/L", "p", trade.Presentation{Drawing: "1", Share: 1, Bills: []trade.BillVersion{{ID: controlledBill, Version: version}}})
+	}
+	first := present(1)
+	w.signs(t, anyKey, "saved", filed(first, 0))
+	w.signs(t, checker, "saved", trade.CancelInstruction(trade.InstructionID("bank1", first.Body()), 1))
+	w.signs(t, anyKey, "saved", trade.Transfer(controlledBill, 1, party("bank1")))
+	known.Bug(t, "ctl5-old-gateway-saves-cancelled-presentation", func() error {
+		if w.lead("bank1", present(2)) == nil {
+			return known.Symptom("one key has saved the presentation under the reference of a cancelled one")
+		}
+		return nil
+	})
 }

@@ -9,8 +9,12 @@ the answer is a conflict that names the entry. It cannot give the receipt as thi
 
 **Not chosen.** The drawing's number could follow from the leaver's name. The repeat of a presentation that a successor saved with 0.4.0 would then be another write, and be refused. It would also leave notes and certifications out.
 
-**What remains.** This is the client's check, and no rule. `Write`, `Submit` and clients of 0.4.0 lack it, and so does a successor that has itself left, which may read only its own references.
+**The rule.** That check left out `Write`, `Submit`, clients of 0.4.0, and a successor that has itself left. So the rules now look the reference up under the leaver too, and deny the write if that entry is in
+the same document's history. They cannot read the entry, so any kind of event counts. Before version 5 this is the leader's objection, and "not now". From version 5 it is final, and a write in a leaver's name also
+takes the leaver's row for its reference, so that the next successor finds it.
 
-**Test.** `successorsRepeat` in `TestWhatIsToldOfAWriteStands`, which failed before the fix.
+**What remains.** Only the client's check finds a certification, which is in no history and changes nothing. The same goes for an earlier successor's write from before version 5, or under a reference that the leaver had used on another document.
+
+**Test.** `successorsRepeat` in `TestWhatIsToldOfAWriteStands`, and `TestASuccessorsRepeatIsNotSavedAgain`. Each failed before its fix.
 
 **Cost.** Two more reads for an event in a leaver's name that gives a reference.
