@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// A member is stranded if its governance key is offline and its only writer key is lost, since no node then answers it.
+// A member is stranded if its governance key is offline and its only writer key is lost or revoked, since no node then answers it.
 // It drafts the addition of a new key without the ledger, and another member submits that. From then on it connects under the new key.
 
 // mendsOffline tells whether a client may have to replace a writer key that it cannot use. The place of a lost key
@@ -24,9 +25,28 @@ func (c *Client) replaceLostCredential() {
 		return
 	}
 	var err error
-	if c.credential, err = readKey(c.profile.path(pendingKeyFile)); err != nil {
-		c.credential = sig.GenerateKey() // The rotation makes that key, or says why its file cannot be read.
+	if c.credential, err = readKey(c.profile.path(pendingKeyFile)); err != nil || tryKey(c.credential) != nil {
+		c.credential = sig.GenerateKey() // The rotation makes or replaces that key, or says why it cannot.
 	}
+}
+
+// mending runs steps of a rotation as one call. A revoked key signs well, so only the nodes' answer shows that its
+// profile is stranded. The steps then run again, in a client that does without that key.
+func mending[T any](ctx context.Context, c *Client, steps func(context.Context, keyChanger) (T, error)) (T, error) {
+	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (T, error) {
+		result, err := steps(ctx, call.keys(c))
+		if !hasRule(err, RuleForbidden) || !c.options.mendsOffline() || c.options.Governing || c.stranded != nil {
+			return result, err
+		}
+		keyless := *c.profile
+		keyless.WriterKey = nil
+		stranded, err := New(&keyless, c.genesis, c.options)
+		if err != nil {
+			return result, err
+		}
+		defer stranded.Close()
+		return steps(ctx, call.keys(stranded))
+	})
 }
 
 // draftUnseen is draft for a stranded client whose key the nodes do not know yet.

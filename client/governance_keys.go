@@ -24,6 +24,8 @@ const (
 	pendingKeyFile = "writer-pending.key"
 	// retiringKeyFile holds the number of the key that a rotation has yet to revoke.
 	retiringKeyFile = "writer-retiring.json"
+	// abandonedKeysFile lists the new keys that a stranded rotation has given up, and revokes once it reaches the ledger.
+	abandonedKeysFile = "writer-abandoned.json"
 )
 
 // replacedKeyFile holds the number of the key that a finished rotation has put in place of an old one.
@@ -188,7 +190,7 @@ func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (KeyChanged, 
 }
 
 func (c *Client) rotate(ctx context.Context, named *uint32) (KeyChanged, error) {
-	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (KeyChanged, error) { return call.keys(c).rotate(ctx, named) })
+	return mending(ctx, c, func(ctx context.Context, k keyChanger) (KeyChanged, error) { return k.rotate(ctx, named) })
 }
 
 // rotate locks the profile, and replaces the named key or, if that is nil, the profile's KeyToRotate as it then is.
@@ -238,7 +240,7 @@ func (k keyChanger) replaceKey(ctx context.Context, p *Profile, old uint32) (cha
 	switch {
 	case old != p.KeyToRotate():
 		return k.repeatRotation(ctx, p, old)
-	case old == p.WriterKeyNumber:
+	case old == p.WriterKeyNumber, k.stranded && p.WriterKey != nil: // In the second case the new key has failed too.
 		change, err = k.takeNewKey(ctx, p, old)
 	default: // it was cut short after that
 		if change, err = k.repeatAddition(ctx, p.WriterKeyNumber); endedBy(err, ruleKeyRevoked) {
@@ -252,6 +254,9 @@ func (k keyChanger) replaceKey(ctx context.Context, p *Profile, old uint32) (cha
 		return change, err
 	}
 	if err := k.ensureRevoked(ctx, old); err != nil {
+		return change, err
+	}
+	if err := k.revokeAbandoned(ctx, p); err != nil {
 		return change, err
 	}
 	if err := os.Remove(p.path(pendingKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -359,7 +364,7 @@ func (k keyChanger) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, 
 			return KeyChanged{}, errorf(WrongCall, ruleProfile, "the ledger has had the key %q before: name a new one", place.HSM.Object)
 		}
 		return k.addPendingKey(ctx, p)
-	case ResultOf(err) == Refused:
+	case ResultOf(err) == Refused && !hasRule(err, RuleForbidden): // A refusal of the connection says nothing of the key, which may be added.
 		return KeyChanged{}, errors.Join(err, os.Remove(pending))
 	case err == nil:
 		*p = added

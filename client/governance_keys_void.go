@@ -20,7 +20,7 @@ var errKeyUnknown = errors.New("a recovery may have given that number to another
 
 // KeyToRotate is Profile.KeyToRotate, after the profile has taken back any rotation that a recovery has made void.
 func (c *Client) KeyToRotate(ctx context.Context) (uint32, error) {
-	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (uint32, error) { return call.keys(c).keyToRotate(ctx) })
+	return mending(ctx, c, func(ctx context.Context, k keyChanger) (uint32, error) { return k.keyToRotate(ctx) })
 }
 
 func (k keyChanger) keyToRotate(ctx context.Context) (uint32, error) {

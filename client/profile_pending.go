@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -15,6 +19,7 @@ func (k keyChanger) pendingKey(ctx context.Context, p *Profile, place KeyPlace) 
 		return nil, err
 	}
 	switch wanted, unusable := k.options.NewKeys == nil || place.holds(key), tryKey(key); {
+	case unusable == nil && k.stranded && p.WriterKey != nil && p.WriterKey.Public() == key.Public(): // It has been revoked.
 	case wanted && unusable == nil:
 		return key, nil
 	case wanted:
@@ -32,6 +37,9 @@ func (k keyChanger) pendingKey(ctx context.Context, p *Profile, place KeyPlace) 
 
 // giveUpPending forgets the pending key, after revoking it if the ledger has it.
 func (k keyChanger) giveUpPending(ctx context.Context, p *Profile, key sig.PublicKey) error {
+	if k.stranded {
+		return p.abandonPending(key)
+	}
 	member, err := k.ledger.ownMember(ctx)
 	if err != nil {
 		return err
@@ -45,4 +53,48 @@ func (k keyChanger) giveUpPending(ctx context.Context, p *Profile, key sig.Publi
 		}
 	}
 	return p.dropPending(numbered.WriterKeyPath())
+}
+
+func (p *Profile) abandonedKeys() (keys []sig.PublicKey, err error) {
+	if err := files.ReadJSON(p.path(abandonedKeysFile), &keys); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, errorf(WrongCall, ruleProfile, "%v", err)
+	}
+	return keys, nil
+}
+
+// abandonPending is giveUpPending for a client that cannot ask the ledger. It leaves the key to revokeAbandoned.
+func (p *Profile) abandonPending(key sig.PublicKey) error {
+	keys, err := p.abandonedKeys()
+	if err != nil {
+		return err
+	}
+	if err := files.WriteJSON(p.path(abandonedKeysFile), append(keys, key)); err != nil {
+		return err
+	}
+	return os.Remove(p.path(pendingKeyFile))
+}
+
+// revokeAbandoned revokes those abandoned keys that the ledger has. One of them may hold the old key's limits by now.
+func (k keyChanger) revokeAbandoned(ctx context.Context, p *Profile) error {
+	keys, err := p.abandonedKeys()
+	if len(keys) == 0 {
+		return err
+	}
+	member, err := k.ledger.ownMember(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		listed, added := member.Find(key)
+		if !added || listed.Number == p.WriterKeyNumber { // The profile has kept a key whose HSM came back.
+			continue
+		}
+		if err := k.passLimits(ctx, listed.Number, p.WriterKeyNumber); err != nil {
+			return err
+		}
+		if err := k.ensureRevoked(ctx, listed.Number); err != nil {
+			return err
+		}
+	}
+	return os.Remove(p.path(abandonedKeysFile))
 }

@@ -1,6 +1,9 @@
 package scenario
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // toVault takes a member's governance key offline, and returns the lines that sign d.json there and submit it.
 func (d *desk) toVault(member string) (carry string) {
@@ -59,4 +62,57 @@ func TestARotationToAKeyThatCannotSignBlocksNoOther(t *testing.T) {
 		d.shell(member, "tidewater record put "+member+" v", 0)
 		d.equal("the live writer keys", d.shell(member, "tidewater member key list | grep -c 'writer.* live'", 0), "1\n")
 	}
+}
+
+// rotateFromVault carries the drafts of a rotation, at most so many. bank2 submits those that the member cannot.
+func (d *desk) rotateFromVault(member, place string, drafts int) {
+	d.Helper()
+	d.shell(member, fmt.Sprintf(`set -e; for _ in $(seq %d); do
+		rm -f d.json; tidewater member key rotate --prepare d.json --hsm "%s"; test -e d.json || break
+		tidewater draft sign d.json --as vault; tidewater draft submit d.json --as %q || tidewater draft submit d.json
+	done`, drafts, place, d.Profile("bank2")), 0)
+}
+
+func TestAnHSMThatDiesBetweenDraftsBlocksNoRotation(t *testing.T) {
+	for name, c := range map[string]struct {
+		fromHSM bool
+		drafts  int
+	}{"into it, before the revocation": {false, 1}, "within it, after the addition": {true, 1}, "within it, after the revocation": {true, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, token := newDeskWithHSM(t)
+			if c.fromHSM {
+				d.script(`bank1 0 member key rotate --hsm "$HSM"`)
+			}
+			d.toVault("bank1")
+			if d.rotateFromVault("bank1", "$HSM", c.drafts); !c.fromHSM {
+				d.script(`bank1 0 member key rotate --hsm "$HSM" --prepare d.json => revoke writer key 1`)
+			}
+			token.Pull()
+			d.script(`bank1 3 member key rotate --hsm "$HSM" --prepare d.json => is not present`)
+			d.rotateFromVault("bank1", "none", 4)
+			d.script(`bank1 0 record put a 1`)
+			d.equal("the live writer keys", d.shell("bank1", "tidewater member key list | grep -c 'writer.* live'", 0), "1\n")
+		})
+	}
+}
+
+func TestAProfileWhoseKeyIsRevokedDraftsANewOne(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.script(`
+		bank1 0 member key add server
+		bank1 0 member key revoke 1`)
+	carry := d.toVault("bank1")
+	d.rotateFromVault("bank1", "none", 2)
+	d.script(`bank1 0 member key revoke 2 --prepare d.json` + carry + `bank1 0 record put a 1`)
+
+	// The new key of an unfinished rotation is revoked.
+	d.rotateFromVault("bank1", "none", 1)
+	d.script(`
+		bank1 0 member key rotate --prepare d.json => revoke writer key 3
+		bank1 0 member key revoke 4 --prepare d.json` + carry)
+	d.rotateFromVault("bank1", "none", 3)
+	d.script(`bank1 0 record put b 1`)
+	d.equal("the live writer keys", d.shell("bank1", "tidewater member key list | grep -c 'writer.* live'", 0), "1\n")
 }
