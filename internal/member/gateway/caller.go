@@ -63,14 +63,12 @@ func (c *call) caller() string {
 }
 
 // permitRoute holds the caller's token to the route's scope, and gives the call the client that signs for that token.
-func (c *call) permitRoute() (err error) {
+// That may wait for an HSM, so it comes before the call takes a place that other tokens need.
+func (c *call) permitRoute() error {
 	if err := c.Tokens.permit(c.scope, c.route.scope); err != nil {
 		return err
 	}
-	if c.route.scope == writeScope {
-		c.Client, err = c.signer()
-	}
-	return err
+	return c.useSigner()
 }
 
 // permitAction holds an action to the limits of a named token, by the code with which the ledger holds a key to its own.

@@ -51,6 +51,8 @@ func (w *world) nestedEmptyFields(t *testing.T) {
 	for _, c := range []struct{ path, body, detail string }{
 		{"governance/controls", `{"controls": {"needs_approval": null}}`, `"controls/needs_approval" is null`},
 		{"governance/controls", `{"keys": [{"key": 1, "writes": ["all"], "approves": null}]}`, `"keys/0/approves" is null`},
+		{"governance/controls", `{"controls": {}}`, `"controls/needs_approval" is missing`},
+		{"governance/controls", `{"keys": [{"key": 1, "writes": ["all"]}], "controls": {}}`, `"controls/needs_approval" is missing`},
 		{"governance/keys", `{"revoke": [null]}`, `"revoke/0" is null`},
 		{"governance/propose", `{"action": {"members": {"remove": ["bank2"], "succeed": null}}}`, `"action/members/succeed" is null`},
 		{"credits/present", `{"id": "bank1/N", "percent": "1", "bills": ["shipper1/N"], "bill_versions": [null]}`, `"bill_versions/0" is null`},
@@ -58,5 +60,6 @@ func (w *world) nestedEmptyFields(t *testing.T) {
 	} {
 		w.as("shipper3").send(t, "/v1/"+c.path, c.body, keyHeader, "nested").is(t, 400, "refused", "malformed", c.detail)
 	}
+	w.as("insurer1").ok(t, "/v1/governance/controls", `{"controls": {"needs_approval": []}}`, keyHeader, "no demands")
 	w.as("shipper3").ok(t, "/v1/bills/issue", `{"file": {"base64": null, "json": {"amount": null, "id": ""}}, "number": "NULLS", "holder": "bank1", "blank": true}`)
 }

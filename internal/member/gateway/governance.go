@@ -105,12 +105,30 @@ func (c *call) changeKeys(in *governance.KeyChange) (*Saved, error) {
 	return governed("", saved, err)
 }
 
-func (c *call) changeControls(in *governance.ControlChange) (*Saved, error) {
+// NewControls is a governance.ControlChange in which no demand can end by being left out.
+type NewControls struct {
+	Controls *Demands               `json:"controls,omitempty" doc:"Without it, the demands stay as they are."`
+	Keys     []governance.KeyLimits `json:"keys,omitempty"`
+}
+
+// Demands replaces all that a member demands of its writer keys.
+type Demands struct {
+	NeedsApproval governance.Events `json:"needs_approval" nullable:"false" doc:"Every event that is to need a second key. [] ends dual control."`
+}
+
+func (c *call) changeControls(in *NewControls) (*Saved, error) {
+	change := governance.ControlChange{Keys: in.Keys}
+	if in.Controls != nil {
+		if in.Controls.NeedsApproval == nil {
+			return nil, malformed(`"controls/needs_approval" is missing. Leave "controls" out to keep the demands, or give [] to end dual control`)
+		}
+		change.Controls = &governance.Controls{NeedsApproval: in.Controls.NeedsApproval}
+	}
 	ref, err := c.reference()
 	if err != nil {
 		return nil, err
 	}
-	saved, err := c.Client.ChangeControls(c.ctx, ref, *in)
+	saved, err := c.Client.ChangeControls(c.ctx, ref, change)
 	return governed("", saved, err)
 }
 

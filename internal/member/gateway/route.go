@@ -17,6 +17,7 @@ type route struct {
 	lane         lane
 	local        bool   // it shows no state of the ledger, so it need not wait for the caller's position
 	dry          bool   // it saves nothing, although it needs a token that could
+	usesSigner   bool   // it runs on the client that signs for the caller's token
 	preview      *route // of an event
 	maxBody      int64
 	in, out      reflect.Type
@@ -57,6 +58,11 @@ func (r *route) locally() *route {
 	return r
 }
 
+func (r *route) withSigner() *route {
+	r.usesSigner = true
+	return r
+}
+
 func (r *route) dryly() *route {
 	r.dry = true
 	return r
@@ -71,7 +77,7 @@ func get[In, Out any](path, name, summary string, serve func(*call, *In) (Out, e
 
 // post returns a route whose body is an In.
 func post[In, Out any](s scope, path, name, summary string, serve func(*call, *In) (Out, error)) *route {
-	return newRoute(&route{method: http.MethodPost, path: path, name: name, summary: summary, scope: s}, serve)
+	return newRoute(&route{method: http.MethodPost, path: path, name: name, summary: summary, scope: s, usesSigner: s == writeScope}, serve)
 }
 
 func newRoute[In, Out any](r *route, serve func(*call, *In) (Out, error)) *route {
@@ -83,6 +89,9 @@ func newRoute[In, Out any](r *route, serve func(*call, *In) (Out, error)) *route
 	r.serve = func(c *call) (any, error) {
 		in := new(In)
 		if err := c.decode(in, fields); err != nil {
+			return nil, err
+		}
+		if err := c.checkOwnKey(); err != nil { // Only now, since the body may have taken long to arrive.
 			return nil, err
 		}
 		if r.scope == governScope && r.writes() { // An event is logged once its file has been read.

@@ -29,28 +29,27 @@ type signers struct {
 	bySecret map[string]*signer
 }
 
-// signer returns the client whose key signs the caller's events. With an error, it is the gateway's own.
-func (c *call) signer() (*client.Client, error) {
-	own := c.Config.Client
-	if c.named == nil || c.named.Profile == "" {
-		return own, nil
+// useSigner gives the call the client of its token's profile, if the token has one and the route asks for it.
+func (c *call) useSigner() error {
+	if !c.route.usesSigner || c.named == nil || c.named.Profile == "" {
+		return nil
 	}
-	if c.lent == nil {
-		c.lent = c.lendSigner(c.secret, c.named.Profile)
-	}
+	c.lent = c.lendSigner(c.secret, c.named.Profile)
 	if err := c.lent.await(); err != nil {
 		rule := "no-key"
 		if errors.Is(err, sig.ErrCannotSign) {
 			rule = client.RuleCannotSign
 		}
-		return own, notNow(rule, "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
+		return notNow(rule, "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
 	}
-	return c.lent.client, nil
+	c.Client = c.lent.client
+	return nil
 }
 
 // checkOwnKey fails once the gateway's key has been revoked. The nodes cannot see to that for a token's signer, which connects under its own.
+// A local route shows nothing of the ledger, and must answer while no node does.
 func (c *call) checkOwnKey() error {
-	if c.Client == c.Config.Client {
+	if c.Client == c.Config.Client || c.route.local {
 		return nil
 	}
 	roster, err := c.Client.Roster(c.ctx, client.Read{})

@@ -70,12 +70,17 @@ func (w *world) revokedGatewayStops(t *testing.T) {
 	d.addKey("clerk")
 	alice := d.addToken("alice", "clerk")
 	d.ok(t, "/v1/records/put", at("revoked gateway", 0, object{"value": ""}), alice...)
+	id := w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("noted"), "number": "REVOKED-GATEWAY", "holder": "bank4", "blank": true})["id"]
+	noted := d.ok(t, "/v1/bills/note", object{"id": id, "file": file("a price")}, append(alice, keyHeader, "a price")...)
+	salt := object{"position": noted["position"], "file": file("a price")}
+	d.ok(t, "/v1/proofs/salted", salt, alice...)
 	_, err := d.owner.RevokeWriterKey(t.Context(), d.Client.Profile().WriterKeyNumber)
 	check(t, err)
 	for _, path := range []string{"/v1/records/put", "/v1/preview/records/put"} {
 		d.exchange(t, path, at("revoked gateway", 1, object{"value": ""}), alice...).is(t, 503, "not now", "forbidden", "revoked")
 	}
 	d.exchange(t, "/v1/steps?kind=credit", nil, alice...).is(t, 503, "not now", "forbidden", "revoked")
+	d.exchange(t, "/v1/proofs/salted", salt, alice...).is(t, 503, "not now", "forbidden", "revoked")
 	expect(t, w.as("bank4").ok(t, "/v1/records/show?id=revoked+gateway", nil), object{"version": 1})
 }
 
@@ -97,10 +102,14 @@ func (w *world) hungProfileHoldsUpNoOther(t *testing.T) {
 		}()
 		return status
 	}
-	bobs := statusOf(d.request(t, "/v1/status/about", nil, d.addToken("bob", "hung")...))
+	bobs := statusOf(d.request(t, "/v1/steps?kind=credit", nil, d.addToken("bob", "hung")...))
 	device, err := os.OpenFile(pipe, os.O_WRONLY, 0) // It returns once the gateway reads.
 	check(t, err)
 	defer device.Close()
+	if !d.lanes[pageLane].TryAcquire(maxPages) {
+		t.Fatal("a call that waits for its profile holds a place that other tokens need")
+	}
+	d.lanes[pageLane].Release(maxPages)
 	select {
 	case status := <-statusOf(d.request(t, "/v1/records/put", at("beside a hung key", 0, object{"value": ""}), d.addToken("alice", "clerk")...)):
 		expect(t, object{"status": status}, object{"status": 200})

@@ -25,7 +25,7 @@ func statusRoutes() []*route {
 		get("/v1/status", "status", "Ask every node how it is. Those that are down are part of the answer.", func(c *call, _ *struct{}) (*client.Status, error) {
 			return c.Client.Status(c.ctx)
 		}).locally(),
-		get("/v1/status/about", "about", "Whose gateway this is, and what your token allows.", (*call).about).locally(),
+		get("/v1/status/about", "about", "Whose gateway this is, and what your token allows.", (*call).about).locally().withSigner(),
 		get("/v1/status/activity", "activity", "The writes through this gateway in each recent second.", func(c *call, _ *struct{}) (*Activity, error) {
 			return c.meter.activity(time.Now()), nil
 		}).locally(),
@@ -49,8 +49,7 @@ type About struct {
 }
 
 func (c *call) about(*struct{}) (*About, error) {
-	signer, err := c.signer()
-	profile, genesis := signer.Profile(), signer.Genesis()
+	profile, genesis := c.Client.Profile(), c.Client.Genesis()
 	about := &About{
 		Name: profile.Name, Auditor: profile.Auditor, Ledger: genesis.ID(), LedgerName: genesis.Charter.Name,
 		Token: c.scope.String(), Governance: c.Tokens.Govern != "", Version: version.Code, Caller: c.caller(), Key: profile.WriterKeyNumber,
@@ -58,7 +57,7 @@ func (c *call) about(*struct{}) (*About, error) {
 	if c.named != nil {
 		about.Limits = &c.named.Limits
 	}
-	return about, err
+	return about, nil
 }
 
 // ready tells a load balancer whether linearizable reads work now and, for a member, writes too. It needs no

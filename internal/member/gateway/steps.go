@@ -42,13 +42,7 @@ type Step struct {
 var stepKinds = map[string]trade.Kind{"bill": trade.KindBill, "credit": trade.KindCredit, "instruction": trade.KindInstruction}
 
 // steps holds no rule of its own. It previews each event, with stand-ins for what the caller has yet to choose.
-func (c *call) steps(in *stepsQuery) (_ *Steps, err error) {
-	if c.Client, err = c.signer(); err != nil {
-		return nil, err
-	}
-	if err := c.checkOwnKey(); err != nil {
-		return nil, err
-	}
+func (c *call) steps(in *stepsQuery) (*Steps, error) {
 	actions, err := c.candidates(in)
 	if err != nil {
 		return nil, err

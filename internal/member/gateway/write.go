@@ -166,18 +166,12 @@ func (c *call) preview(a *client.Action) (*client.Preview, error) {
 	if err := c.permitAction(a); err != nil {
 		return nil, err
 	}
-	if err := c.checkOwnKey(); err != nil {
-		return nil, err
-	}
 	return c.Client.Preview(c.ctx, *a)
 }
 
 func (c *call) save(a *client.Action) (*Saved, error) {
 	c.describeAction(a)
 	if err := c.permitAction(a); err != nil {
-		return nil, err
-	}
-	if err := c.checkOwnKey(); err != nil {
 		return nil, err
 	}
 	if err := c.permitSending(); err != nil {
