@@ -10,6 +10,8 @@
 
 Clearing the storage at `pagehide` would miss a crash. Storing the token there with a short expiry would leave it readable on disk after every close. A reload that brings a proxy's error page still leaves it in that tab's storage, where the console ignores it after 10 s.
 
+That hand-over still left the token on disk, and [has been removed](con5-slow-reload-leaves-token-on-disk.md).
+
 **Elsewhere.** Stored writes are encrypted under the token, and were thus readable too.
 
 **Test.** "a token outlasts a reload, but is in no storage…" in `web/console/test/truth.test.ts`, in Chromium on real nodes. It was seen to fail on the old code.

@@ -7,7 +7,7 @@ import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
 import { unfinishedWrites } from "./signing";
-import { forgetToken, keepToken, passTokenThroughReloads, presentToken } from "./token";
+import { forgetToken, keepToken } from "./token";
 import { workPage } from "./work";
 
 const pages = new Map<string, (visit: Visit) => Content>([
@@ -75,7 +75,7 @@ function showSignIn(trouble?: Content): void {
     void enter();
   };
   const fields = form("stack", submit, h("label", "", "Access token", token), h("button", "primary", "Sign in"));
-  const help = quiet("Ask whoever runs your organisation's gateway. The token decides what you may write, approve or vote on. It is kept until you close this tab.");
+  const help = quiet("Ask whoever runs your organisation's gateway. The token decides what you may write, approve or vote on. It is kept until you close or reload this tab.");
   fill(document.body, header(), h("main", "", h("div", "sign-in", card("", h("h1", "", "Sign in"), trouble, fields, help))));
   token.focus();
 }
@@ -89,6 +89,5 @@ async function enter(): Promise<void> {
   }
 }
 
-passTokenThroughReloads();
-if (presentToken()) void enter();
-else showSignIn();
+sessionStorage.removeItem("tidewater-token"); // A tab that ran release 0.4.0 still has its token there.
+showSignIn();

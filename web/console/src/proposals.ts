@@ -118,20 +118,25 @@ function proposalCard(p: Proposal | ShownProposal, about: About): Content {
   );
 }
 
-/** stakes is what a vote rests on. Of the nodes' reports it takes only their number, since their figures move with every write. */
-function stakes(p: Proposal | ShownProposal): string {
+/** stakes is what a vote rests on. The words of the nodes' reports may move with every write, so a voter can choose to have them only counted. */
+function stakes(p: Proposal | ShownProposal, onlyCounts: boolean): string {
   const { halts, cautions, holdings } = "progress" in p ? p.progress : {};
-  return JSON.stringify([p.does, p.consequences, p.weakness, p.bears_dishonest_member, p.obstacle, halts, cautions?.length, holdings?.length]);
+  const reports = [cautions, holdings].map((texts) => (onlyCounts ? texts?.length : texts));
+  return JSON.stringify([p.does, p.consequences, p.weakness, p.bears_dishonest_member, p.obstacle, halts, reports]);
 }
 
 function confirmVote(p: Proposal, about: About, yes: boolean): void {
   const shown = h("div", "stack", substance(p));
+  const regardless = h("input", { type: "checkbox" }); // Without it, a member could hold off its own removal by staying busy.
   let wasSent = false;
   async function showsAnew(): Promise<boolean> {
     const present = await get<ShownProposal>("governance/proposal", { id: p.proposal });
     // Where no vote can count any more, the ledger's answer tells what became of an earlier one.
-    if (present.state !== "open" || !present.undecided?.includes(about.name) || stakes(present) === stakes(p)) return false;
-    fill(shown, substance((p = present)));
+    if (present.state !== "open" || !present.undecided?.includes(about.name)) return false;
+    if (stakes(present, regardless.checked) === stakes(p, regardless.checked)) return false;
+    const onlyWordsMoved = stakes(present, true) === stakes(p, true);
+    regardless.checked = false;
+    fill(shown, substance((p = present)), onlyWordsMoved && h("label", "tick", regardless, "Vote even if the unfinished business or the cautions change again"));
     return true;
   }
   const word = yes ? "yes" : "no";

@@ -8,6 +8,7 @@ import type { Gateway } from "./network";
 
 export let browser: Browser;
 let mishaps: string[] = [];
+const tokens = new WeakMap<Page, string>();
 
 export const launching = {
   executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium || command -v chromium-browser"], { encoding: "utf8" }).trim(),
@@ -34,9 +35,20 @@ export async function signIn(gateway: Gateway, token = gateway.token("read"), ha
   page.on("dialog", (dialog) => mishaps.push(`a script ran: ${dialog.message()}`));
   page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && mishaps.push(message.text()));
   await page.goto(`${gateway.url}/${hash}`);
-  await page.getByLabel("Access token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
+  tokens.set(page, token);
+  await typeToken(page);
   return page;
+}
+
+async function typeToken(page: Page): Promise<void> {
+  await page.getByLabel("Access token").fill(tokens.get(page)!);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+/** reload signs in again too, since a page forgets its token. */
+export async function reload(page: Page): Promise<void> {
+  await page.reload();
+  await typeToken(page);
 }
 
 export const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();

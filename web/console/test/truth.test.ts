@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { issueBill } from "../build/api";
-import { at, dismiss, fillIn, follow, launching, press, sees, signIn } from "./browser";
+import { at, dismiss, fillIn, follow, launching, press, reload, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 let network: Network;
@@ -39,7 +39,7 @@ async function sign(page: Page): Promise<void> {
   await page.getByRole("button", { name: "Close", exact: true }).waitFor();
 }
 
-test("a token outlasts a reload, but is in no storage, and does not come back with a closed browser", async (t) => {
+test("a token is in no storage, even during a reload, and does not come back with a closed browser", async (t) => {
   const open = async () => {
     const context = await chromium.launchPersistentContext(join(network.dir, "browser"), { ...launching, args: [...launching.args, "--restore-last-session"] });
     t.after(() => context.close());
@@ -48,7 +48,10 @@ test("a token outlasts a reload, but is in no storage, and does not come back wi
   const first = await open();
   const page = await signIn(bank, bank.token("write"), "", first);
   await sees(page, "Sign out");
+  await page.route("**/console.js", (route) => route.abort(), { times: 1 });
   await page.reload();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+  await reload(page);
   await sees(page, "Sign out");
   const stored = await page.evaluate(() => sessionStorage.length + localStorage.length);
   await first.close();
@@ -82,7 +85,7 @@ test("a step is not answered with the receipt of the same step at an earlier ver
     await press(page, "Retract the offer");
     await sign(page);
     network.as("bank1", "bill", "offer", id, "--to", "bank3");
-    await page.reload();
+    await reload(page);
     await press(page, "Retract the offer");
     assert.equal(await page.getByRole("button", { name: /^(Sign and send|Download the receipt)$/ }).innerText(), "Sign and send");
     await sign(page);
@@ -145,7 +148,7 @@ test("of two checkers only one is told that her key approved, and nobody is offe
   assert.deepEqual([await lead(bea), await lead(cara)], [beas, beas]);
   await sees(cara, "Your key did not approve it.");
   assert.equal(await bea.getByText("Your key did not approve it.").count(), 0);
-  await cara.reload();
+  await reload(cara);
   await sees(cara, /^Timeline/);
   assert.equal(await cara.getByRole("group", { name: "Steps" }).count(), 0);
 });
@@ -165,6 +168,25 @@ test("a vote is not cast on consequences that have changed since they were shown
   assert.match(await page.locator("dialog [role=status] .notice").innerText(), /^No vote was cast/);
   assert.notDeepEqual(await consequences(), shown);
   assert.deepEqual(five.as<{ yes: string[] | null }>("bank2", "proposal", id).yes ?? [], []);
+});
+
+test("a removal is not voted on an old list of unfinished business, yet a busy leaver cannot hold the vote off", async () => {
+  const id = propose("bank2", "member", "--remove", "insurer2");
+  const page = await signIn(bank, bank.token("govern"), `#proposal?id=${id}`);
+  await press(page, "Vote yes");
+  const confirmAfter = async (number: string) => {
+    bill(number, "insurer2");
+    await press(page, "Cast a yes vote");
+    return page.locator("dialog [role=status] .notice").innerText();
+  };
+  for (const number of ["LEAVER-1", "LEAVER-2"]) {
+    assert.match(await confirmAfter(number), /^No vote was cast/);
+    assert.match(await page.locator("dialog").innerText(), new RegExp(number));
+  }
+  assert.deepEqual(network.as<{ yes: string[] | null }>("bank2", "proposal", id).yes ?? [], []);
+  await page.getByLabel(/^Vote even if/).check();
+  assert.match(await confirmAfter("LEAVER-3"), /^Your vote is saved/);
+  network.as("bank2", "proposal", "withdraw", id);
 });
 
 test("a search finds a document once it is issued, and however its id was pasted", async () => {

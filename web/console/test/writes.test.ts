@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventForms } from "../src/events";
-import { at, dismiss, fillIn, follow, picture, press, save, sees, signIn } from "./browser";
+import { at, dismiss, fillIn, follow, picture, press, reload, save, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 let network: Network;
@@ -51,7 +51,7 @@ async function next(page: Page, ...step: [string, Record<string, string>?, strin
 }
 
 async function offers(page: Page, ...steps: string[]): Promise<void> {
-  await page.reload();
+  await reload(page);
   await sees(page, /^Timeline/);
   assert.deepEqual(await page.getByRole("group", { name: "Steps" }).getByRole("button").allTextContents(), steps);
 }
@@ -95,7 +95,7 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
   const reader = await signIn(seller, undefined, at("bill", "shipper1/TWL-2027-000117"));
   for (const [steps, verdict] of [[["offer --to bank1"], "The bill is not free."], [["retract", "surrender"], "This document is no longer live."]] as const) {
     for (const step of steps) network.as("shipper2", "bill", ...step.split(" "), "shipper1/TWL-2027-000117");
-    await reader.reload();
+    await reload(reader);
     await press(reader, "Check a document");
     await fillIn(reader, { "The dossier": dossier });
     await sees(reader, verdict);
@@ -108,11 +108,11 @@ test("neither side of an offer leaves the title behind unasked", async () => {
   network.as("bank1", "bill", "endorse", id, "--to", "bank1");
   const [one, two] = await Promise.all([clerk(issuer, at("bill", id)), clerk(bank, at("bill", id))]);
   for (const [page, step, values] of [[one, "Offer", { Recipient: "bank2" }], [two, "Take the offer", {}]] as const) {
-    await page.reload();
+    await reload(page);
     await press(page, step);
     await fillIn(page, values);
     await sees(page, "bank2 would hold it without the title");
-    await page.reload();
+    await reload(page);
     await act(page, step, { ...values, "Possession only": "" });
   }
   assert.equal(show("bill", id).holder, "bank2");
@@ -227,14 +227,14 @@ test("a lost reply, a lost request, a reload and a double click each save once",
   await press(page, "Try again");
   await endsWith(2);
   await lose("reply");
-  await page.reload();
+  await reload(page);
   await sees(page, "You have not seen how this write ended.");
   await picture(page, "unfinished");
   await press(page, "Present a drawing"); // as a clerk does who overlooks that
   await sees(page, "It was saved before, and only once.");
   await endsWith(3);
   await lose("request");
-  await page.reload();
+  await reload(page);
   await press(page, "Find out");
   await sees(page, "it is not saved so far");
   assert.equal(show("credit", id).open_drawings, 3);
@@ -332,7 +332,7 @@ test("a clerk files, and a checker reads, cancels and approves", async () => {
   await sees(bob, "does not commit to this document");
   await dismiss(bob);
   await act(bob, "Approve", {});
-  await alice.reload();
+  await reload(alice);
   await press(alice, "Find out");
   verify(await save(alice, "Download the receipt", network.dir), "--file", sample("bill.json"));
 });
