@@ -223,6 +223,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The gateway's and console's fixes, the stricter tests, and the arguments that no fix exists](checks/console-fixes-and-checks-tested.md) | A second test of the fixes to the gateway and console, a reading of the changed fault tests, and of the arguments that no fix exists. |
 | [An independent test of the fixes to recovery](checks/recovery-fixes-tested.md) | A second test of the fixes to plans, orders and void history. |
 | [An independent test of the fixes to title, bearer bills, ledger time and status](checks/title-and-time-fixes-tested.md) | A second test of the fixes to verdicts, bearer bills, ledger time and status. |
+| [An independent check of writes' outcomes in 0.5.0](checks/outcome-fixes-tested.md) | A record of the fixed code under faults, and a second test of the fixes to writes' outcomes. |
 
 ## Measurements
 

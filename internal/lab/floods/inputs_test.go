@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
@@ -101,6 +102,9 @@ var inputs = []input{
 	{kind: protocol.KindDirectory, name: "whole lineage", body: empty},
 	{kind: protocol.KindStatus, name: "plain", body: empty},
 	{kind: protocol.KindHello, name: "plain", body: func(*flooder, *rand.Rand) protocol.Body { return protocol.JSON(protocol.Hello{Fences: true}) }},
+	{kind: protocol.KindDate, name: "a deadline that has just come", body: func(*flooder, *rand.Rand) protocol.Body {
+		return protocol.JSON(protocol.Date{Deadline: entry.TimeOf(time.Now())})
+	}},
 	{kind: protocol.KindAbridge, name: "plain", body: empty},
 	{kind: protocol.KindClearance, name: "with no write", waits: true, body: empty},
 }
