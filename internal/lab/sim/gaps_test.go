@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestWithGaps(t *testing.T) {
@@ -32,8 +34,9 @@ func TestALaggardThatNoWholeVoterCanFeedGetsASnapshot(t *testing.T) {
 				term := s.node(2).status.Term
 				s.kill(1)
 				s.restart(4)
-				// The wait for a snapshot comes on top of the promised time.
+				began := s.now
 				s.expect(s.writesWithin(promisedWait+standstill), "n2, n3 and n4 commit a write, and are in term %d", s.node(2).status.Term)
+				known.Bug(t, "needed-voter-awaits-snapshot", func() error { return known.Excess("its wait", s.now-began, promisedWait, promisedWait+standstill) })
 				s.runFor(time.Second)
 				s.expect(s.node(2).status.Term <= term+2, "the lead stays, but there were %d terms", s.node(2).status.Term-term)
 			})

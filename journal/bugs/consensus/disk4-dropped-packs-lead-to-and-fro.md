@@ -27,3 +27,5 @@ The story first demanded a write within 2 s, and the fix does not meet that. The
 The manual excepts the wait for a snapshot from the bound, so the story allows that second on top. The first seeds also stuck for a reason of the simulator's own: it filled a hole only from its start, which was lost.
 
 **Cost.** If the leader has dropped what a needed voter lacks, writes now wait for a snapshot even where another voter has the range on its disk. Two voters of 0.4.0 can still pass the lead between them.
+
+**Still open.** [A second reader](../../checks/storage-fixes-tested.md) found that the brief does not excuse the story's 2.28 s, which are nearly all timers. So the story is held to 2 s again, as the expected failure `needed-voter-awaits-snapshot`.
