@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket/snapshot"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -148,6 +149,8 @@ func (s *shelver) examine(ctx context.Context, stored snapshot.Stored) (counts, 
 	if err == nil {
 		f.unchecked = 0
 		return true, false
+	} else if errors.Is(err, ledger.ErrMissing) && len(s.Ledger.Accepted()) == 0 {
+		return false, true // The node has yet to get that history, and no replay depends on the snapshot.
 	}
 	f.unchecked++
 	if f.useless = ctx.Err() == nil && (errors.Is(err, snapshot.ErrUseless) || f.unchecked >= maxUncheckedLooks); f.useless {

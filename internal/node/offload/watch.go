@@ -79,7 +79,8 @@ func (k *Keeper) noteProbe(last *probe, p probe) {
 }
 
 // listUsers returns the nodes that use the bucket. A node that the ledger lists adds itself first, and then looks, so
-// of two that begin together at least one sees the other. It reads its own object, since a bucket may allow only listing.
+// of two that begin together at least one sees the other. It reads its own object, since a bucket may allow only listing,
+// and not from the start, since a proxy may ignore ranges.
 func (k *Keeper) listUsers(ctx context.Context) (users []string, err error) {
 	self, listed := k.self()
 	key, text := usersFolder+"/"+k.Name, self.Owner+"\n"
@@ -95,7 +96,7 @@ func (k *Keeper) listUsers(ctx context.Context) (users []string, err error) {
 		case err != nil || !listed:
 			return users, err
 		case slices.Contains(users, k.Name):
-			return users, k.Store.Read(ctx, key, make([]byte, 1), 0)
+			return users, k.Store.Read(ctx, key, make([]byte, 1), 1)
 		case added:
 			return nil, errors.New("the bucket does not list an object that it has just taken")
 		}
