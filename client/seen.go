@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 // Sessions and cursors hold only sizes. After a recovery it takes a root to tell whether the base has the same entries up to
@@ -26,6 +27,11 @@ func (p *Profile) storedSeen(era string) (seen merkle.Prefix) {
 		return merkle.Prefix{}
 	}
 	return seen
+}
+
+// StoredCheckpoint returns the largest checkpoint that a profile has verified under a trust, or zero. It asks no node.
+func StoredCheckpoint(p *Profile, trust *receipt.Trust) merkle.Prefix {
+	return p.storedSeen(era(trust))
 }
 
 // seen returns the largest checkpoint of an era that the client or its profile has verified.

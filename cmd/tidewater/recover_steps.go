@@ -21,7 +21,6 @@ import (
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery"
-	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -66,7 +65,7 @@ base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 				return fmt.Errorf("%s: %w", path, receipt.ErrOtherLedger)
 			}
 		}
-		if inputs.Pool, err = pool.Open(cmd.Context(), g.Genesis, g.trust, sources...); err != nil {
+		if err := inputs.OpenPool(cmd.Context(), sources...); err != nil {
 			return err
 		}
 		defer inputs.Pool.Close()

@@ -109,8 +109,15 @@ func (d *Inputs) replayBest(ctx context.Context, scratch state.Config, from *poo
 		tree: r.tree, certificate: r.certificate, roster: r.machine.Roster(), time: r.machine.Time(),
 	}
 	found.committed = max(c.committed, found.Certified())
-	found.before, err = d.lineageOf(r.machine)
-	return found, err
+	if found.before, err = d.lineageOf(r.machine); err != nil {
+		return nil, err
+	}
+	for _, o := range d.Trust.Orders() { // A replay that starts at a later state never meets the order's position.
+		if o.Base.Size < found.Size && !follows(found.before.Lineage, o) {
+			return nil, fmt.Errorf("%w, since it passes over the recovery order at position %d", receipt.ErrVoid, o.Base.Size)
+		}
+	}
+	return found, nil
 }
 
 // withAccounts adds to the reason for a refusal what could not be read.

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -61,4 +62,45 @@ func (in *Installation) checkUnused(ctx context.Context, n *nodedir.Node) error 
 		return fmt.Errorf("node %s holds history from before the recovery, which may be void: %s", n.Settings.Name, advice)
 	}
 	return nil
+}
+
+// lacksCheckpoint says so if the base has another root than one that a profile has verified. Sizes alone show no fork.
+func lacksCheckpoint(base *watchedTree, profile *client.Profile, seen merkle.Prefix) string {
+	if seen.Size == 0 || seen.Size > base.Size() || base.holds(seen) || base.cannotTell(seen.Size) {
+		return ""
+	}
+	return fmt.Sprintf("the session in %s has seen other entries up to size %d than the base has", profile.Dir, seen.Size)
+}
+
+// follows tells whether a lineage goes through an order.
+func follows(lineage receipt.Lineage, o *entry.Order) bool {
+	return slices.ContainsFunc(lineage.Links, func(link entry.Link) bool {
+		return link.Fingerprint != nil && *link.Fingerprint == o.Fingerprint(lineage.ID())
+	})
+}
+
+// trustBefore cuts a trust back to before the first order that is being replaced. What that order made void then counts again.
+func trustBefore(trust *receipt.Trust, replaced func(*entry.Order) bool) (*receipt.Trust, error) {
+	i := slices.IndexFunc(trust.Orders(), replaced)
+	if i < 0 {
+		return trust, nil
+	}
+	lineage := trust.Lineage()
+	lineage.Links = lineage.Links[:trust.Orders()[i].Set.Number-1]
+	return receipt.NewTrust(trust.ID(), lineage)
+}
+
+// OpenPool sets Pool. It first takes the orders of the Earlier plans out of Trust.
+func (d *Inputs) OpenPool(ctx context.Context, paths ...string) (err error) {
+	d.Trust, err = trustBefore(d.Trust, func(o *entry.Order) bool {
+		return slices.ContainsFunc(d.Earlier, func(p *Plan) bool { return p.gives(o) })
+	})
+	if err == nil {
+		d.Pool, err = pool.Open(ctx, d.Genesis, d.Trust, paths...)
+	}
+	return err
+}
+
+func (p *Plan) gives(o *entry.Order) bool {
+	return p.Plan.Fingerprint(p.Ledger()) == o.Fingerprint(p.Ledger())
 }

@@ -127,7 +127,10 @@ func (in *Installation) examine(ctx context.Context, n *nodedir.Node) (role Role
 func (in *Installation) examineVoter(n *nodedir.Node, installedBefore bool) (role Role, due bool, err error) {
 	filled := ledger.HoldsLog(vfs.Default, datadir.Config{FS: vfs.Default, Dir: n.DataDir}.LedgerDir())
 	if installedBefore && filled {
-		return RoleVoter, false, in.checkSameSigners(n)
+		// Until the node has run, its disk may be one that an interrupted refill has left half done.
+		if err := in.checkSameSigners(n); err != nil || !n.New() || in.Base == "" {
+			return RoleVoter, false, err
+		}
 	}
 	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
 		return "", false, fmt.Errorf("node %s: %w", n.Settings.Name, err)

@@ -51,7 +51,11 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err != nil {
 		return nil, err
 	}
-	own, err := pool.Open(ctx, s.Genesis, trust, slices.Concat([]string{s.Profile.Dir}, s.Nodes, s.Evidence)...)
+	kept, err := trustBefore(trust, func(o *entry.Order) bool { return !follows(p.before.Lineage, o) && !p.gives(o) })
+	if err != nil {
+		return nil, err
+	}
+	own, err := pool.OpenReplacing(ctx, s.Genesis, kept, trust, slices.Concat([]string{s.Profile.Dir}, s.Nodes, s.Evidence)...)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +64,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkInstalled(p, trust), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
-	base, err := p.hashFile(ctx, s.Base, own)
+	seen := client.StoredCheckpoint(s.Profile, trust)
+	base, err := p.hashFile(ctx, s.Base, own, seen.Size)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +78,7 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	object := func(risk Risk, format string, args ...any) {
 		objections = append(objections, Objection{Risk: risk, Reason: fmt.Sprintf(format, args...)})
 	}
-	if lacked != "" {
+	if lacked = cmp.Or(lacked, lacksCheckpoint(base, s.Profile, seen)); lacked != "" {
 		object(RiskLoss, "%s", lacked)
 	}
 	if p.Time > s.Now.Add(clockSlack) {
@@ -104,10 +109,7 @@ func (s *Signer) checkInstalled(p *Plan, trust *receipt.Trust) error {
 	if o == nil || trust.Fingerprint() == p.Fingerprint() || slices.ContainsFunc(p.Recovery.Ended, o.Set.Equal) {
 		return nil
 	}
-	follows := func(link entry.Link) bool {
-		return link.Fingerprint != nil && *link.Fingerprint == o.Fingerprint(p.Ledger())
-	}
-	if slices.ContainsFunc(p.before.Lineage.Links, follows) {
+	if follows(p.before.Lineage, o) {
 		return nil
 	}
 	return fmt.Errorf("%s has installed the order with fingerprint %s, whose nodes (%s) may have run, and this plan neither follows it nor ends them. "+

@@ -13,18 +13,29 @@ import (
 )
 
 func (p *Pool) addExport(source *Source) error {
-	e, err := audit.OpenUnder(source.Name, p.trust)
+	trust := p.trust
+	e, err := audit.OpenUnder(source.Name, trust)
+	if errors.Is(err, receipt.ErrNeedsOrder) {
+		trust = p.installed
+		e, err = audit.OpenUnder(source.Name, trust)
+	}
 	if errors.Is(err, receipt.ErrOtherLedger) || errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrVoid) {
 		return err
 	} else if err != nil {
 		return p.addUnanchored(source, err)
 	}
-	if _, err = p.trust.WithAnchor(e.Anchor); err != nil {
+	if _, err = trust.WithAnchor(e.Anchor); err != nil {
 		return err
 	}
 	end := prefixOf(e.Anchor.Certificate)
 	p.addLogs(&Log{Source: source, End: end.Size, Settled: end.Size, Committed: end, Last: end, reader: export{e}})
 	p.Proofs = append(p.Proofs, Proof{Name: source.Name, Anchor: e.Anchor})
+	// No anchor covers what an interrupted run has fetched, so that is a tail, which the replay takes as far as it is valid.
+	u, err := audit.OpenUnanchored(source.Name)
+	if source.Note(err); err == nil && u.Size() > end.Size {
+		source.NoteDoubt(errors.New("its last run was interrupted, and nothing shows where that would have ended"))
+		p.addLogs(&Log{Source: source, First: end.Size, End: u.Size(), reader: unanchored{u}})
+	}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -74,8 +75,8 @@ func (p *Pool) addDisk(ctx context.Context, source *Source, dir string, folder d
 		return fmt.Errorf("there is no room for a copy of its log, so name a larger folder in TMPDIR: %w", err)
 	}
 	source.NoteDoubt(unread)
-	if void := p.voidAmong(logs); void != nil {
-		p.addBefore(void, source, logs)
+	if o := p.voidAmong(logs); o != nil {
+		p.addBefore(o, source, logs)
 		return nil
 	}
 	p.addLogs(logs...)
@@ -108,21 +109,40 @@ func (p *Pool) holdStopped(folder datadir.Config) error {
 	return nil
 }
 
-// voidAmong tells whether an earlier recovery has made void something that a disk has committed.
-func (p *Pool) voidAmong(logs []*Log) *receipt.Void {
+// voidAmong returns the earlier recovery that has made void something which a disk has committed, or nil.
+func (p *Pool) voidAmong(logs []*Log) *entry.Order {
 	for _, log := range logs {
+		var refusal error
 		if last := len(log.Certificates) - 1; last >= 0 {
-			if void, is := errors.AsType[*receipt.Void](p.trust.CheckCertificate(log.Certificates[last])); is {
-				return void
+			refusal = p.trust.CheckCertificate(log.Certificates[last])
+		}
+		if void, is := errors.AsType[*receipt.Void](refusal); is {
+			return void.Order
+		}
+		for _, o := range p.trust.Orders() {
+			if refusal != nil && p.passesOver(log, o, refusal) {
+				return o
 			}
 		}
 	}
 	return nil
 }
 
+// passesOver tells whether a log has committed another entry in an order's place. After a void change of nodes, its certificate is
+// of a set that the lineage lacks. If the entry cannot be read, that shows only if the lineage has another set of that number.
+func (p *Pool) passesOver(log *Log, o *entry.Order, refusal error) bool {
+	run := Run{First: o.Base.Size}
+	if log.Settled <= run.First {
+		return false
+	} else if run.Extend(log, run.First+1) {
+		return errors.Is(p.trust.CheckUnit(run.First, run.Entries), receipt.ErrVoid)
+	}
+	return !errors.Is(refusal, receipt.ErrUnknownSet)
+}
+
 // addBefore takes from such a disk only the history that the recovery has kept. The rest is neither a loss nor a fork.
-func (p *Pool) addBefore(void *receipt.Void, source *Source, logs []*Log) {
-	kept := void.Order.Base.Certified()
+func (p *Pool) addBefore(o *entry.Order, source *Source, logs []*Log) {
+	kept := o.Base.Certified()
 	source.Note(fmt.Errorf("an earlier recovery has made its last entries void, so only the first %d count", kept))
 	for _, log := range logs {
 		p.addLogs(&Log{Source: source, First: log.First, End: min(log.End, kept), Settled: min(log.Settled, kept), reader: log.reader})

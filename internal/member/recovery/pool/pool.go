@@ -37,6 +37,8 @@ type Pool struct {
 	genesis *governance.Genesis
 	trust   *receipt.Trust
 	closers []func() error
+
+	installed *receipt.Trust // trust, with any orders that are being replaced
 }
 
 // Proof is a verified certificate from a file.
@@ -51,7 +53,13 @@ type Proof struct {
 // Open reads files and folders of any of the kinds, and the URLs of buckets. trust has the orders of earlier recoveries.
 // It fails for a path that is of no such kind. A source that cannot be read whole says so in its account.
 func Open(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust, paths ...string) (*Pool, error) {
-	p := &Pool{genesis: genesis, trust: trust}
+	return OpenReplacing(ctx, genesis, trust, trust, paths...)
+}
+
+// OpenReplacing is Open for a member that has installed further orders, which are being replaced. Those make nothing void,
+// and serve only to verify the receipts and exports that rest on them.
+func OpenReplacing(ctx context.Context, genesis *governance.Genesis, trust, installed *receipt.Trust, paths ...string) (*Pool, error) {
+	p := &Pool{genesis: genesis, trust: trust, installed: installed}
 	for _, path := range paths {
 		source := p.newSource(path)
 		if err := cmp.Or(p.add(ctx, source), ctx.Err()); err != nil {
@@ -170,16 +178,23 @@ func (p *Pool) addFile(path string) error {
 		return fmt.Errorf("it is no sound receipt or anchor: %w", err)
 	}
 	proof.Name = path
-	if proof.Receipt != nil {
-		proof.Proved, err = p.trust.Verify(proof.Receipt)
-	}
-	if err == nil {
-		_, err = p.trust.WithAnchor(proof.Anchor)
+	if err = proof.verify(p.trust); errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrNeedsAnchor) {
+		err = proof.verify(p.installed)
 	}
 	if err == nil {
 		p.Proofs = append(p.Proofs, *proof)
 	} else if errors.Is(err, receipt.ErrVoid) {
 		return nil // An earlier recovery has dealt with it.
+	}
+	return err
+}
+
+func (p *Proof) verify(trust *receipt.Trust) (err error) {
+	if p.Receipt != nil {
+		p.Proved, err = trust.Verify(p.Receipt)
+	}
+	if err == nil {
+		_, err = trust.WithAnchor(p.Anchor)
 	}
 	return err
 }

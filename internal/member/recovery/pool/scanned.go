@@ -30,10 +30,11 @@ func (p *packs) scan(r pack.Reader) (*scanned, error) {
 			return nil, err
 		}
 	}
-	if len(s.hashes) == 0 && r.Name.First > 0 { // Only the pack before it has the tree's edge. Without that, a read says what it lacks.
+	// Only its first page, and the pack before it, have the tree's edge at its start. Without that, a read says what it lacks.
+	if _, err := merkle.EdgeAt(s.hashes, r.Name.First); err != nil {
 		_, before, _ := p.bundle(r.Name.First - 1)
 		for subtree := range pack.Cover(0, r.Name.First) {
-			if hash, has := before[subtree]; has {
+			if hash, has := before[subtree]; has && s.hashes[subtree] == (merkle.Hash{}) {
 				s.hashes[subtree] = hash
 			}
 		}

@@ -1,0 +1,15 @@
+# A signer on the short side of a fork was told that the base held everything
+
+**Found by** an independent test of the fixes to recovery, by a model.
+
+**How it showed.** A member had saved three writes on one side of a fork, and signed a plan of the longer side with no objection.
+
+**Cause.** The session was compared by size alone, though the profile keeps a root and the signer hashes the base.
+
+**Fix.** `recover sign` compares the two roots.
+
+**What stays.** `recover install` and a running client [still say nothing](reader-of-dropped-fork-misled.md).
+
+**Test.** `TestASignerFindsItsSessionOnTheShortSideOfAFork` failed on the old code.
+
+**Cost.** None.
