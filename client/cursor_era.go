@@ -23,6 +23,13 @@ func (c *Client) Pin(query Query) Query {
 	return query
 }
 
+// Lagging returns the query of a reader that is handed events before it has handled the earlier ones. unhandled gives the first
+// position that it has not handled. The cursor that a refusal under RulePastBase names then skips nothing from there on.
+func (q Query) Lagging(unhandled func() uint64) Query {
+	q.unhandled = &unhandled
+	return q
+}
+
 func newPin(era string) *atomic.Pointer[string] {
 	pin := new(atomic.Pointer[string])
 	pin.Store(&era)
@@ -90,7 +97,11 @@ func (c *Client) checkNoFork(ctx context.Context, query Query, seen merkle.Prefi
 }
 
 func (c *Client) errPastBase(query Query, kept uint64, base, verdict string) error {
+	from := kept
+	if query.unhandled != nil {
+		from = min(from, (*query.unhandled)())
+	}
 	return errorf(Refused, RulePastBase, "this reader has got to position %d, but the members have recovered the ledger from %s. "+
 		"What it has read from position %d on %s: undo that, and go on from the cursor %s",
-		query.From-1, base, kept, verdict, c.CursorAt(Query{From: kept, Member: query.Member}))
+		query.From-1, base, kept, verdict, c.CursorAt(Query{From: from, Member: query.Member}))
 }

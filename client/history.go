@@ -124,6 +124,8 @@ type Query struct {
 	NoKeys bool
 
 	pin *atomic.Pointer[string] // see Pin
+
+	unhandled *func() uint64 // see Lagging; a pointer, so that queries can be compared
 }
 
 // UnknownKey is the Key of a write whose request began in a range whose loss the members have accepted. In an

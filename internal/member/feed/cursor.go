@@ -29,6 +29,13 @@ func load(path string) (client.Cursor, error) {
 	return client.Cursor(text), err
 }
 
+// firstUnhandled returns the position after the cursor in a file. If that cannot be read, no event is known to be handled.
+func firstUnhandled(path string) uint64 {
+	cursor, _ := load(path)
+	at, _ := parsePlace(cursor)
+	return at.last + 1
+}
+
 func store(path string, cursor client.Cursor) error {
 	return files.Replace(path, fmt.Appendln(nil, cursor), 0o644)
 }

@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/member/feed"
+)
+
+// pipeFive hands five events to a reader that has marked only the first. It returns the feed and its cursor's file.
+func pipeFive(t *testing.T, c *client.Client) (*feed.Reader, string) {
+	for i := range 5 {
+		save(t, c, record(i))
+	}
+	cursor := filepath.Join(t.TempDir(), "cursor")
+	reader := openPiped(t, c, cursor)
+	if err := errors.Join(reader.CatchUp(t.Context()), feed.Done(cursor, 2)); err != nil {
+		t.Fatal(err)
+	}
+	return reader, cursor
+}
+
+func TestTheWayOnAfterARecoverySkipsNoUnhandledEvent(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		running, cursor := pipeFive(t, c)
+		c.TakeUp(f.recoverFrom(8))
+		_, atStart := feed.Open(t.Context(), c, client.Query{}, cursor)
+		for _, err := range []error{atStart, running.CatchUp(t.Context()), running.Follow(t.Context())} {
+			if !strings.Contains(fmt.Sprint(err), "from position 8 on is void: undo that, and go on from the cursor "+string(c.CursorAt(client.Query{From: 3}))) {
+				t.Errorf("a reader that has handled position 2 is told: %v", err)
+			}
+		}
+	})
+}
+
+func TestALateMarkOfAVoidEventThatTheNewFeedHasPassed(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		_, cursor := pipeFive(t, c)
+		c.TakeUp(f.recoverFrom(4))
+		for i := range 5 {
+			save(t, c, record(10+i))
+		}
+		known.Bug(t, "late-mark-skips-new-events", func() error {
+			if err := os.WriteFile(cursor, []byte(c.CursorAt(client.Query{From: 3})), 0o600); err != nil {
+				return err
+			} else if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
+				return err
+			}
+			if feed.Done(cursor, 10) == nil && openPiped(t, c, cursor).Next() > 4 {
+				return known.Symptom("the mark of a void event has moved the cursor past new events that nobody has handled")
+			}
+			return nil
+		})
+	})
+}
+
+// The reader has seen 8 entries, of which the chosen side shares 4.
+func TestAReaderOfTheSideOfAForkThatWasGivenUp(t *testing.T) {
+	for _, chosen := range []uint64{6, 12} {
+		var told client.Recovery
+		scenario(t, client.Options{Recovered: func(r client.Recovery) { told = r }}, func(t *testing.T, f *fakes, c *client.Client) {
+			for i := range 3 {
+				save(t, c, record(i))
+			}
+			cursor := c.CursorAt(client.Query{From: 8})
+			c.TakeUp(f.recoverBeside(4, chosen, chosen))
+			known.Bug(t, "reader-of-dropped-fork-misled", func() error {
+				query, err := c.Resume(client.Query{}, cursor)
+				if err == nil {
+					_, err = c.Entries(t.Context(), query)
+				}
+				var undo uint64
+				_, advice, _ := strings.Cut(fmt.Sprint(err), "What it has read from position ")
+				switch _, unread := fmt.Sscan(advice, &undo); {
+				case unread != nil:
+					return errors.Join(errors.New("the cursor is not told what to undo"), err)
+				case undo > 4:
+					return known.Symptom("the fork began at 4, and the reader is told to undo from %d", undo)
+				case !told.PastBase:
+					return known.Symptom("the session is not told that it has seen void entries")
+				}
+				return nil
+			})
+		})
+	}
+}
