@@ -64,12 +64,18 @@ func (in *Installation) checkUnused(ctx context.Context, n *nodedir.Node) error 
 	return nil
 }
 
-// lacksCheckpoint says so if the base has another root than one that a profile has verified. Sizes alone show no fork.
-func lacksCheckpoint(base *watchedTree, profile *client.Profile, seen merkle.Prefix) string {
-	if seen.Size == 0 || seen.Size > base.Size() || base.holds(seen) || base.cannotTell(seen.Size) {
-		return ""
+// lacksCheckpoint says so if the base is not shown to have the roots that a profile has verified. Sizes alone show no fork.
+func lacksCheckpoint(base *watchedTree, profile *client.Profile, checkpoints []merkle.Prefix) string {
+	for _, seen := range checkpoints {
+		switch {
+		case seen.Size == 0 || seen.Size > base.Size() || base.holds(seen):
+		case base.cannotTell(seen.Size):
+			return Loss{Source: "the session in " + profile.Dir, Size: seen.Size, Unsure: true}.String()
+		default:
+			return fmt.Sprintf("the session in %s has seen other entries up to size %d than the base has", profile.Dir, seen.Size)
+		}
 	}
-	return fmt.Sprintf("the session in %s has seen other entries up to size %d than the base has", profile.Dir, seen.Size)
+	return ""
 }
 
 // follows tells whether a lineage goes through an order.

@@ -128,7 +128,7 @@ func (in *Installation) examineVoter(n *nodedir.Node, installedBefore bool) (rol
 	filled := ledger.HoldsLog(vfs.Default, datadir.Config{FS: vfs.Default, Dir: n.DataDir}.LedgerDir())
 	if installedBefore && filled {
 		// Until the node has run, its disk may be one that an interrupted refill has left half done.
-		if err := in.checkSameSigners(n); err != nil || !n.New() || in.Base == "" {
+		if err := in.checkSameSigners(n); err != nil || !n.New() {
 			return RoleVoter, false, err
 		}
 	}

@@ -115,7 +115,7 @@ func noteStranded(from *pool.Pool, size uint64) {
 
 // hashFile hashes the file of the plan's base, and returns its tree with the roots at a pool's checkpoints. So a signer also finds
 // a base that lies on a fork, or that the keys of a retired set have forged.
-func (p *Plan) hashFile(ctx context.Context, path string, of *pool.Pool, seen uint64) (*watchedTree, error) {
+func (p *Plan) hashFile(ctx context.Context, path string, of *pool.Pool, seen []merkle.Prefix) (*watchedTree, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -123,7 +123,9 @@ func (p *Plan) hashFile(ctx context.Context, path string, of *pool.Pool, seen ui
 	defer file.Close()
 	tree := newWatchedTree()
 	tree.watchPool(of)
-	tree.watch(seen)
+	for _, checkpoint := range seen {
+		tree.watch(checkpoint.Size)
+	}
 	if err := hashBase(ctx, file, tree); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

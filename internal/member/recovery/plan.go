@@ -102,6 +102,16 @@ func (d *Inputs) checkReach(base *candidate) error {
 	return nil
 }
 
+// checkReachesOrder refuses a base that ends before an order for which a part of the pool has been passed over. Its plan
+// would replace that order, so that part is not void.
+func (d *Inputs) checkReachesOrder(base *candidate) error {
+	if i := slices.IndexFunc(d.Pool.VoidBy, func(o *entry.Order) bool { return base.Size <= o.Base.Size }); i >= 0 {
+		return d.withAccounts(fmt.Errorf("the pool does not reach the installed recovery order at position %d: add a copy of the recovered ledger. "+
+			"To give that order up, with all that was saved under it, name its plan with --replaces", d.Pool.VoidBy[i].Base.Size))
+	}
+	return nil
+}
+
 func orSilent(progress Progress) Progress {
 	if progress == nil {
 		return func(uint64, uint64) {}
@@ -125,7 +135,7 @@ func (d *Inputs) lineageOf(machine *state.Machine) (o receipt.Order, err error) 
 }
 
 func (d *Inputs) planOn(base *candidate) (*Plan, error) {
-	if err := checkOneHistory(d.Pool, base); err != nil {
+	if err := cmp.Or(d.checkReachesOrder(base), checkOneHistory(d.Pool, base)); err != nil {
 		return nil, err
 	}
 	roster := base.roster

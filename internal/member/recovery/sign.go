@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -64,8 +65,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkInstalled(p, trust), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
-	seen := client.StoredCheckpoint(s.Profile, trust)
-	base, err := p.hashFile(ctx, s.Base, own, seen.Size)
+	seen := []merkle.Prefix{client.StoredCheckpoint(s.Profile, trust), client.StoredCheckpoint(s.Profile, kept)}
+	base, err := p.hashFile(ctx, s.Base, own, seen)
 	if err != nil {
 		return nil, err
 	}
