@@ -180,7 +180,7 @@ func (u *unreliable) judgeBadly(q *entry.Request, after protocol.RequestIDs, fat
 func (u *unreliable) judge(q *entry.Request, turn *state.Turn, doubtful bool) *protocol.WriteReply {
 	reply := &protocol.WriteReply{Size: u.tree.Size(), Time: u.now()}
 	request := u.machine.PrepareRequest(q)
-	request.Fences = true
+	request.Fences, request.Renews = true, true
 	unit, outcomes := u.machine.BuildFor(u, turn, request, reply.Time)
 	if unit != nil {
 		for _, e := range unit.Entries {

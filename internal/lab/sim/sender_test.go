@@ -117,7 +117,7 @@ func (s *sender) send(sent *outbox.Flight) {
 	}
 	request := s.consortium.Request(s.member, sent.Expiry, writes...)
 	f := &flight{sender: s, sent: sent, node: s.entry, id: protocol.IDOf(&request.Signature, earlier)}
-	f.Forward = intake.Forward{Line: s.member, Old: sent.Old, Writes: len(writes), Requests: [][]byte{request.Append(nil)}, Fences: true}
+	f.Forward = intake.Forward{Line: s.member, Old: sent.Old, Writes: len(writes), Requests: [][]byte{request.Append(nil)}, Fences: true, Renews: true}
 	if sent.Owner, f.Owner = f, f; earlier != nil {
 		f.After = []protocol.RequestIDs{earlier}
 	}

@@ -18,6 +18,7 @@ type Forward struct {
 	Writes   int      // in all its requests
 	Requests [][]byte // each an encoded entry.Request, whose signature the leader must check
 	Fences   bool     // its client stops its own late copies: see "Stray copies" in docs/wire.md
+	Renews   bool     // its client also renews the expiry of a write that a fence has stopped
 	// After has, for each request, the earlier ones that it follows. It may be shorter than Requests.
 	After []protocol.RequestIDs
 	// Settled is nil, or has a bit for each id of After. It is set if an earlier leader has settled that request in the log up to SettledAt.
@@ -29,6 +30,10 @@ type Forward struct {
 
 // oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
 const oldSuffix = " old"
+
+// renewsSuffix comes before oldSuffix, and carries Forward.Renews. A leader of release 0.4.0 would reject a new field,
+// but takes this for another line.
+const renewsSuffix = " renews"
 
 // weightBytes is how many bytes count as much as a write, so that one figure bounds both.
 const weightBytes = 512
@@ -134,6 +139,9 @@ func (m *Message) Append(b []byte) []byte {
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
 		line := f.Line
+		if f.Renews {
+			line += renewsSuffix
+		}
 		if f.Old {
 			line += oldSuffix
 		}
@@ -205,6 +213,7 @@ func Decode(b []byte) (*Message, error) {
 		f := &m.Forwards[i]
 		f.ID, f.Line, f.Writes = r.Uint(), r.Text(maxLineLength), int(r.Below(MaxBatchWrites+1))
 		f.Line, f.Old = strings.CutSuffix(f.Line, oldSuffix)
+		f.Line, f.Renews = strings.CutSuffix(f.Line, renewsSuffix)
 		f.Requests = listOf[[]byte](&r, f.Writes)
 		for j := range f.Requests {
 			f.Requests[j] = r.Bytes(maxRequestSize)

@@ -47,6 +47,9 @@ func (c *session) fences() bool {
 	return hello != nil && hello.Fences && c.roster.ApplyVersion >= 4
 }
 
+// renews tells whether the client sets fences, and gets past one that has stopped a write which it still wants.
+func (c *session) renews() bool { return c.fences() && c.hello.Load().Renews }
+
 // getsRivals tells whether the client has asked for the entries behind its conflicts, and may read any entry.
 func (c *session) getsRivals() bool {
 	if hello := c.hello.Load(); hello == nil || !hello.Rivals {

@@ -99,7 +99,7 @@ func (c *session) write(frame protocol.Frame) error {
 	if c.batch == nil {
 		b := &batch{session: c}
 		b.Line, b.Owner, b.calls, b.Requests = line, b, b.oneCall[:0], b.oneRequest[:0]
-		b.Old, b.Fences = old, c.fences()
+		b.Old, b.Fences, b.Renews = old, c.fences(), c.renews()
 		c.batch = b
 	}
 	b := c.batch

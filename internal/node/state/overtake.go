@@ -27,6 +27,8 @@ import (
 // Rule 2 cannot tell a stray from a request that only holds a repeat, and costs that one a second commit. So it applies
 // only if a fence has saved the later write (see protocol.IsFence). Unless the client has said that it sets fences, it also applies
 // to all writes that share a subject, which is the strict rule.
+//
+// Rule 3 applies only if the client has said that it renews expiries. Any other would be stopped again with each copy.
 
 var errOutOfOrder = rules.NotNow("busy", "the write could be saved out of order with another of its request")
 
@@ -121,7 +123,7 @@ func (q *sequence) lastPassed() int {
 type sequence struct {
 	m        *Machine
 	s        *signed
-	outlived bool              // a fence may expire later than the request, whose client sets fences
+	outlived bool              // a fence may expire later than the request, whose client renews expiries
 	lastUsed int               // see lastPassed
 	last     map[uint64]int    // by subject, the last write that is used up, unless it is the request's first on it; for a client that sets no fences
 	versions map[uint64]uint64 // of documents, so that no row is read twice
@@ -130,7 +132,7 @@ type sequence struct {
 func (m *Machine) beginSequence(r *Request) sequence {
 	s := r.signed
 	q, own := sequence{m: m, s: s}, m.fences.byMember[s.member]
-	q.outlived = r.Fences && (s.expiry < m.fences.unseen || own != nil && s.expiry < own.latestOnSubject)
+	q.outlived = r.Renews && (s.expiry < m.fences.unseen || own != nil && s.expiry < own.latestOnSubject)
 	if len(s.writes) > 1 {
 		if q.lastUsed = q.lastPassed(); !r.Fences {
 			q.findLastBySubject()

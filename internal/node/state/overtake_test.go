@@ -17,7 +17,7 @@ const cutShort = "not now busy"
 
 func (c *chain) submitUntil(expiry entry.Time, writes ...entry.Write) []Outcome {
 	request := c.PrepareRequest(c.people.Request("shipper1", expiry, writes...))
-	request.Fences = true
+	request.Fences, request.Renews = true, true
 	return c.build(request)
 }
 
@@ -150,4 +150,23 @@ func TestAFenceStopsTheEarlierRequestsOnItsSubjects(t *testing.T) {
 	leader = leader.resume(must(Open(configOn(files, leader.people))))
 	defer leader.Close()
 	leader.expect(leader.submitUntil(expiry, add("k", "stray")), cutShort)
+}
+
+// A client of release 0.4.0 sets fences, but sends a write that is cut short again with the same expiry.
+func TestNoFenceClosesASubjectToAClientThatDoesNotRenew(t *testing.T) {
+	files, expiry := vfs.NewMem(), protocol.PlainExpiry(startTime.Add(protocol.RequestLifetime))
+	c := newChain(t, files)
+	add := func(expiry entry.Time, ref string) []Outcome {
+		request := c.PrepareRequest(c.people.Request("shipper1", expiry, trade.AppendRecord("k", ref, nil, false)))
+		request.Fences = true
+		return c.build(request)
+	}
+	c.expect(add(protocol.FenceExpiry(expiry), "fence"), "saved 1")
+	c.expect(add(expiry, "behind the fence"), "saved 2")
+	c.settle(false)
+	check(t, c.Close())
+	c = c.resume(must(Open(configOn(files, c.people))))
+	defer c.Close()
+	saved := fmt.Sprint("saved ", c.Size())
+	c.expect(add(expiry, "after a restart"), saved)
 }

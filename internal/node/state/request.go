@@ -17,6 +17,8 @@ type Request struct {
 	entry.Request
 	// Fences says that its client sets fences. Otherwise it gets the strict rule for stray copies.
 	Fences bool
+	// Renews says that its client gives a later expiry to a write that is cut short. Otherwise no fence closes a subject to it.
+	Renews bool
 
 	signed *signed
 	denial *rules.Denial

@@ -18,9 +18,9 @@ the simulator's `TestWithOutboxes` found a backlog that drained too slowly. Such
 
 **Not chosen.** The client could send the ended write again ahead of the later one. That saves a write which its caller has given up, and does not settle one that is "not now".
 
-**What remains.** The order is one client's, so two runs of a command have none between them. It needs a client and a leader of 0.5.0. If writes on one key time out one after another less than 5 ms apart, `Until` creeps past 30 s.
+**What remains.** The order is one client's, so two runs of a command have none between them. It needs a client, an entry node and a leader of 0.5.0. If writes on one key time out one after another less than 5 ms apart, `Until` creeps past 30 s.
 
 **Tests.** `TestAWriteThatTimedOutIsNeverSavedBehindALaterOneOnItsKey` and `TestAWriteThatAnotherClientsFenceHasStoppedGoesAgainAtOnce`, which both failed before the fix, and `TestAFenceStopsTheEarlierRequestsOnItsSubjects` for a next leader and a restart. The simulator's check of order had excused writes that were given up, and no longer does: the old code fails it in 6 seeds of 300.
 
 **Cost.** A write that a fence stops by mistake takes one more round trip. That includes a write on an existing row that was begun before the last entry in the store of a leader which has just started. A client of 0.4.0 does not renew its expiry at once,
-and by its code may then wait for up to 10 s. A request lives up to 19 ms less. A fence takes two of a node's 49,152 places for a member where it took one.
+so it is [spared this rule](out5-old-client-fences-itself-off.md). A request lives up to 19 ms less. A fence takes two of a node's 49,152 places for a member where it took one.
