@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -30,32 +33,68 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	if err != nil {
 		return nil, nil, err
 	}
-	d, version := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}, bill.Version
+	d := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}
 	if issue, err := c.verifier.Trust().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
 		d.Document = document.TransportText(parts.Document)
 	}
-	var done *Done
-	if parts.Certify {
-		if done, err = c.Certify(ctx, bill.ID, WithRef(parts.Ref)); err != nil {
+	readHistory := func(bill *Bill, version uint64) ([]dossier.Proof, error) {
+		return c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil })
+	}
+	// The history comes first, so that no certification is saved for a dossier that cannot be made.
+	if d.History, err = readHistory(bill, bill.Version); err != nil {
+		if !parts.Certify || parts.Ref == "" {
 			return nil, nil, err
 		}
+		// A repeat goes on: its certification is saved already, and may need less of the history.
+		if used, unread := c.hasUsedRef(ctx, parts.Ref); !used {
+			return nil, nil, cmp.Or(unread, err)
+		}
+	}
+	if !parts.Certify {
+		return c.finishDossier(d)
+	}
+	done, err := c.Certify(ctx, bill.ID, WithRef(parts.Ref))
+	if err != nil {
+		return nil, nil, err
+	}
+	d.Certification = new(dossier.ProofOf(done.Receipt()))
+	if version := done.Event.Claim.Version; d.History == nil || version != bill.Version {
 		if bill, err = c.Bill(ctx, Read{}, bill.ID); err != nil {
 			return nil, nil, savedButUnread(ctx, done.Saved, "the bill", err)
 		}
-		d.Certification, version = new(dossier.ProofOf(done.Receipt())), done.Event.Claim.Version
-	}
-	if d.History, err = c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil }); err != nil {
-		if done != nil && ResultOf(err) == NotNow && !isLost(err) {
-			err = savedButUnread(ctx, done.Saved, "the bill's history", err)
+		if d.History, err = readHistory(bill, version); ResultOf(err) == WrongCall { // the certification is an earlier call's
+			return nil, nil, err
+		} else if err != nil {
+			return nil, nil, savedButUnread(ctx, done.Saved, "the bill's history", withoutResult(err))
 		}
-		return nil, nil, err
 	}
+	d, finding, err := c.finishDossier(d)
+	if err != nil {
+		return nil, nil, savedButUnread(ctx, done.Saved, "a true history", withoutResult(err))
+	}
+	return d, finding, nil
+}
+
+func (c *Client) finishDossier(d *dossier.Dossier) (*dossier.Dossier, *dossier.Finding, error) {
 	d.Lineage = c.Lineage().ForReceipt()
 	finding, err := d.Verify(c.verifier.Trust().Verify, dossier.Demand{})
 	if finding == nil {
 		return nil, nil, badRow(err)
 	}
 	return d, finding, nil
+}
+
+func (c *Client) hasUsedRef(ctx context.Context, ref string) (bool, error) {
+	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, ref))
+	return err == nil && rows.Values[0] != nil, err
+}
+
+// withoutResult keeps only an error's reason, so that the account of a saved write does not say "refused".
+func withoutResult(err error) error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return errors.New(e.Reason)
+	}
+	return err
 }
 
 // historyOfDocument returns the changes of a bill up to a version, from the last issue of one document to the next issue of any.
