@@ -65,3 +65,30 @@ func TestASuccessorsRepeatIsNotSavedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorsRepeatInItsOwnNameIsNotSavedAgain(t *testing.T) {
+	for name, write := range map[string]func(ref, by string) entry.Write{
+		"presentation": func(ref, by string) entry.Write {
+			return trade.Present("bank1/S", ref, trade.Presentation{Drawing: by, Share: 1})
+		},
+		"put": func(ref, _ string) entry.Write { return trade.AppendRecord("box", ref, nil, true) },
+	} {
+		for version := 2; version <= trade.StrictControlsVersion; version++ {
+			w := newWorld()
+			w.setVersion(version)
+			w.want(t, saved, "bank1", trade.IssueCredit("bank1/S", trade.CreditParties{Beneficiary: party("bank2"), Nominated: "bank3"}, lasting))
+			w.rows[string(rules.AppendReferenceKey(nil, "bank2", "elsewhere"))] = entry.AppendUint(nil, 1<<40)
+			w.rows[string(rules.AppendReferenceKey(nil, "bank2", "17"))] = entry.AppendUint(nil, w.position) // as a node does
+			w.want(t, saved, "bank2", write("17", "LEAVER"))
+			w.succeed("bank2", "bank3")
+			repeat := write("17", "SUCCESSOR")
+			denial, _ := errors.AsType[*rules.Denial](w.lead("bank3", repeat))
+			if denial == nil || denial.Rule != trade.RuleConflict || denial.Final != (version >= 5) || (w.try("bank3", repeat) == nil) != (version < 5) {
+				t.Errorf("under version %d, the repeat of a %s gets %v", version, name, denial)
+			}
+			if err := errors.Join(w.lead("bank3", write("elsewhere", "OTHER")), w.lead("bank3", write("18", "NEW"))); err != nil {
+				t.Errorf("under version %d, a new %s gets %v", version, name, err)
+			}
+		}
+	}
+}

@@ -31,11 +31,34 @@ func (s *step) useInheritedRef() error {
 		}
 		return nil
 	}
+	return s.denyRepeat(e.For, row)
+}
+
+// checkLeaversRefs denies a write in the signer's own name, if a leaver for which it acts has used the reference on the same document.
+// Keys cannot name these rows, so a node judges such a write in its turn, as it does one that reads a history page.
+func (s *step) checkLeaversRefs() error {
+	for i := range s.roster.Members {
+		leaver := &s.roster.Members[i]
+		if leaver.Successor == "" || s.roster.Actor(leaver.Name) != s.signer {
+			continue
+		}
+		if row := s.rows.Get(rules.AppendReferenceKey(nil, leaver.Name, s.event.Ref)); row != nil {
+			if err := s.denyRepeat(leaver.Name, row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// denyRepeat denies the write if a leaver's row for its reference points into its document's history.
+func (s *step) denyRepeat(leaver string, row []byte) error {
+	e := &s.event
 	position, _ := binary.Uvarint(row)
 	if !s.hasEventAt(KindOf(e.Op), e.Document, position) {
 		return nil
 	}
-	denial := rules.Refuse(RuleConflict, "a write to %s under reference %q is saved already in the name of %s, at position %d", e.Document, e.Ref, e.For, position)
+	denial := rules.Refuse(RuleConflict, "a write to %s under reference %q is saved already in the name of %s, at position %d", e.Document, e.Ref, leaver, position)
 	denial.Final = !s.beforeVersion5()
 	return s.fromVersion5(denial)
 }

@@ -5,7 +5,7 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// Version 4 has holes in dual control, and its entries must go on replaying. What differs from version 5 is here, and in useInheritedRef.
+// Version 4 has holes in dual control, and its entries must go on replaying. What differs from version 5 is here, and in successor.go.
 
 // StrictControlsVersion is the first version of apply in which a demand for transfers covers the title and the goods, a filed
 // write is saved only by its approval, and a presentation with bills can be approved.
