@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -57,7 +58,7 @@ func SplitKey(key []byte) (kind Kind, id, drawing string) {
 	return Kind(key[0]), string(first), string(second)
 }
 
-// Keys visits the keys of the rows that a write by a member will read, except for history pages and AppendFiledKey.
+// Keys visits the keys of the rows that a write by a member will read, except for history pages, AppendFiledKey and LeaversKeys.
 // It may build them in scratch, so visit must not keep them.
 func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 	op := &ops[w.Op]
@@ -80,5 +81,17 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 	}
 	if e.For != "" && w.Ref != "" {
 		visit(rules.AppendReferenceKey(scratch[:0], e.For, w.Ref))
+	}
+}
+
+// LeaversKeys visits the key of a write's reference under each leaver for which its signer acts. A write in the signer's own name reads them.
+func LeaversKeys(roster *governance.Roster, signer string, w *entry.Write, visit func(leaver string, key []byte)) {
+	if w.Ref == "" || KindOf(w.Op) == KindInstruction {
+		return
+	}
+	for i := range roster.Members {
+		if m := &roster.Members[i]; m.Successor != "" && roster.Actor(m.Name) == signer {
+			visit(m.Name, rules.AppendReferenceKey(nil, m.Name, w.Ref))
+		}
 	}
 }

@@ -174,6 +174,9 @@ func (r *run) step() {
 	}
 	var prefetched []string
 	trade.Keys(nil, write, func(key []byte) { prefetched = append(prefetched, string(key)) })
+	if e.For == "" {
+		trade.LeaversKeys(r.world.roster, who, &write, func(_ string, key []byte) { prefetched = append(prefetched, string(key)) })
+	}
 	if !slices.Equal(prefetched, r.world.reads) {
 		r.t.Fatalf("%s read %q, but Keys gives %q", trade.Describe(write), r.world.reads, prefetched)
 	}

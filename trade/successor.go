@@ -35,20 +35,13 @@ func (s *step) useInheritedRef() error {
 }
 
 // checkLeaversRefs denies a write in the signer's own name, if a leaver for which it acts has used the reference on the same document.
-// Keys cannot name these rows, so a node judges such a write in its turn, as it does one that reads a history page.
-func (s *step) checkLeaversRefs() error {
-	for i := range s.roster.Members {
-		leaver := &s.roster.Members[i]
-		if leaver.Successor == "" || s.roster.Actor(leaver.Name) != s.signer {
-			continue
+func (s *step) checkLeaversRefs() (err error) {
+	LeaversKeys(s.roster, s.signer, s.write, func(leaver string, key []byte) {
+		if row := s.rows.Get(key); row != nil && err == nil {
+			err = s.denyRepeat(leaver, row)
 		}
-		if row := s.rows.Get(rules.AppendReferenceKey(nil, leaver.Name, s.event.Ref)); row != nil {
-			if err := s.denyRepeat(leaver.Name, row); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	})
+	return err
 }
 
 // denyRepeat denies the write if a leaver's row for its reference points into its document's history.

@@ -97,7 +97,7 @@ func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32,
 	err := s.apply()
 	if err == nil && s.event.For != "" && w.Ref != "" {
 		err = s.useInheritedRef()
-	} else if err == nil && w.Ref != "" && KindOf(w.Op) != KindInstruction {
+	} else if err == nil {
 		err = s.checkLeaversRefs()
 	}
 	if s.controlled {

@@ -176,6 +176,9 @@ func (w *workspace) wantRows(s *signed, limit int) {
 		if write.Op < entry.FirstGovernanceOp {
 			trade.Keys(w.scratch[:], write.Write, w.want)
 			w.want(trade.AppendFiledKey(w.scratch[:0], s.member, &write.Write))
+			if w.roster != nil {
+				trade.LeaversKeys(w.roster, s.member, &write.Write, func(_ string, key []byte) { w.want(key) })
+			}
 		}
 		if write.Ref != "" {
 			w.want(rules.AppendReferenceKey(w.scratch[:0], s.member, write.Ref))
