@@ -38,7 +38,7 @@ const notLapsed = 100
 func (s *state) now() entry.Time { return entry.Time(10 + 10*s.ticks) }
 
 func (s *state) Get(key []byte) []byte {
-	if key[0] == rules.InstructionPrefix { // These worlds file nothing.
+	if key[0] == rules.InstructionPrefix || key[0] == rules.ReferencePrefix { // These worlds file nothing, and each reference counts as new.
 		return nil
 	}
 	if row := s.rows[rowOf(key)]; row != "" {
@@ -50,7 +50,7 @@ func (s *state) Get(key []byte) []byte {
 func (s *state) Put(key, value []byte) {
 	if key[0] == rules.BystandersPrefix {
 		s.bystanders = string(value)
-	} else {
+	} else if key[0] != rules.ReferencePrefix {
 		s.rows[rowOf(key)] = string(value)
 	}
 }
