@@ -79,26 +79,30 @@ func TestANodeThatMissedItsRetirementTellsItsClientsOfIt(t *testing.T) {
 func TestAClientWhoseGuideHasRetiredFindsItsDirectWay(t *testing.T) {
 	effort.Long(t)
 	r, ctx := startRigOf(t, 4), patiently(t)
-	var admitted atomic.Bool
-	others := r.others(r.lagging)
-	r.check(r.Stop(others[2])) // so that the client's two detours lead to the other two
+	var admitted atomic.Value
 	walled := r.openAs(r.profile("insurer1"), client.Options{Ephemeral: true, Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
-		if node == others[0] && admitted.Load() {
+		if node == admitted.Load() {
 			node = r.lagging
 		}
 		return only(r.lagging)(ctx, node, address)
 	}})
-	for _, node := range []string{"", others[0]} {
-		must(walled.Get(ctx, client.Read{Node: node}))
-	}
-	admitted.Store(true)
-	r.check(errors.Join(r.Start(others[2]), r.AwaitConfirmed(ctx, r.Nodes()...)))
+	must(walled.Get(ctx, client.Read{}))
+	others, at := r.others(r.lagging), -1
+	r.await("it is known to which node a detour leads", func() bool {
+		at = slices.IndexFunc(others, func(node string) bool {
+			_, err := walled.Get(briefly(t), client.Read{Node: node, Stale: true})
+			return err == nil
+		})
+		return at >= 0
+	})
+	admitted.Store(others[at])
+	others = slices.Delete(others, at, at+1)
 	r.retire(r.lagging)
 	r.await("the client has the new directory", func() bool {
 		node, _ := walled.KnownDirectory().Node(r.lagging)
 		return node.Role == governance.Retired
 	})
-	r.check(errors.Join(r.Stop(others[1]), r.Start(others[1])))
+	r.check(errors.Join(r.Stop(others...), r.Start(others...)))
 	if _, err := walled.Get(within(t, 30*time.Second), client.Read{}); err != nil {
 		t.Error(err)
 	}

@@ -183,6 +183,10 @@ func TestStatesDamagedInTheSameRowsPastALossMendFromABucket(t *testing.T) {
 	c.write(200)
 	c.must(c.Down())
 	c.spoilLowestRows()
+	for _, name := range c.Nodes() { // Otherwise a peer may mend n2 first, from the snapshot in its own archive.
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "ledger", "archive", "rows")))
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "ledger", "archive", "snapshots")))
+	}
 	c.must(c.Start(c.Nodes()...))
 	c.awaitLog("n2", "fetching a snapshot from the bucket", 1)
 	c.write(1)

@@ -147,11 +147,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 		bringBack := r.overlook(observer)
 		r.destroy(r.Nodes()...)
 		if round > 0 { // as if its later uploads had not arrived
-			for _, o := range r.standingPacks(buckets["bank2"], done) {
-				buckets["bank2"].Lose(slices.DeleteFunc(buckets["bank2"].Packs(), func(key string) bool {
-					return o.Name.First < stored || !strings.HasSuffix(key, o.Name.String())
-				})...)
-			}
+			r.losePacksFrom(stored, buckets["bank2"], done)
 			copies[round], err = audit.OpenPacks(r.ctx, r.open(buckets["bank2"]), done.Trust)
 			r.must(err)
 		}
@@ -229,6 +225,21 @@ func (r *rig) standingPacks(b *badbucket.Bucket, done *drill.Recovered) []pack.O
 	packs, err := audit.StandingPacks(r.ctx, r.open(b), done.Trust)
 	r.must(err)
 	return packs
+}
+
+// losePacksFrom leaves, past a position, only packs that can be shown to be void. Some void ones can be told only
+// beside the true ones, and a plan rightly takes those for unknown once the true ones are gone.
+func (r *rig) losePacksFrom(position uint64, b *badbucket.Bucket, done *drill.Recovered) {
+	for pass := 0; ; pass++ {
+		later := slices.DeleteFunc(r.standingPacks(b, done), func(o pack.Object) bool { return o.Name.First < position })
+		if len(later) == 0 {
+			return
+		}
+		r.t.Logf("pass %d loses %d of %d packs, up to %v", pass, len(later), len(b.Packs()), later[len(later)-1].Name)
+		for _, o := range later {
+			b.Lose(slices.DeleteFunc(b.Packs(), func(key string) bool { return !strings.HasSuffix(key, o.Name.String()) })...)
+		}
+	}
 }
 
 // eventsOf reads the whole feed of a client's member.
