@@ -180,6 +180,10 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [Buckets under one account count as separate copies](storage/ops5-one-account-holds-all-buckets.md)
 - [Damage to a new pack on every node, before the state was saved, ended the ledger](storage/ops5-unnoticed-loss-ends-ledger.md)
 - [A node whose snapshot came from within a transition could not fill its history](storage/snapshot-in-transition-fills-nothing.md)
+- [Behind a proxy that ignored Range, a node still gave up sound packs](storage/sto5-ignored-range-still-costs-packs.md)
+- [A new node stored a snapshot though its bucket had a fresh one](storage/sto5-replacement-uploads-snapshot-again.md)
+- [A steady upload through a local proxy is called silent](storage/sto5-slow-upload-called-silent.md)
+- [Exports from a trickling bucket delay receipts that are on the disk](storage/sto5-trickling-bucket-holds-receipts.md)
 
 ## Disks
 
@@ -248,6 +252,17 @@ Plans and orders after a lost majority, and the history that those make void.
 - [Two members could make different orders of one plan](recovery/two-orders-of-one-plan.md)
 - [Void packs in a bucket passed for the true ones](recovery/void-packs-pass-for-true.md)
 - [Three things about a recovery's plan stay open, and three more are no bugs](recovery/what-a-plan-still-cannot-do.md)
+- [Three fixes to recovery each held only for the steps of its script](recovery/fixes-that-held-only-for-their-scripts.md)
+- [A late mark of a void event is taken once the new feed has passed its position](recovery/late-mark-skips-new-events.md)
+- [A plan that replaced an order passed over the disk that it was made for](recovery/rcv5-better-plan-ignores-found-disk.md)
+- [After a recovery, a feed named a cursor that skipped unhandled events](recovery/rcv5-feed-advice-skips-saved-events.md)
+- [A repeated install called a half-filled node a new voter](recovery/rcv5-half-filled-voter-called-installed.md)
+- [A plan left out all that an interrupted export had fetched](recovery/rcv5-plan-ignores-interrupted-export.md)
+- [A pack from under a replaced order made a sound bucket fail its audit](recovery/rcv5-replaced-orders-pack-spoils-bucket.md)
+- [A signer on the short side of a fork was told that the base held everything](recovery/rcv5-signers-session-on-fork-passes.md)
+- [A second recovery took its base from a void disk](recovery/rcv5-void-disk-with-other-voters-passes.md)
+- [A reader of the side of a fork that a recovery gave up is told too little](recovery/reader-of-dropped-fork-misled.md)
+- [A plan stopped at a pack whose index had a damaged first page](recovery/sto5-plan-stops-at-bad-first-index-page.md)
 
 ## Upgrades
 
@@ -338,6 +353,9 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [The list of issued bills was refused to a leaver, and left its bills out for its successor](client/trade4-issued-list-after-leaving.md)
 - [The carrier's list showed a lapsed offer as one that still locked the bill](client/trade4-issued-list-hides-lapse.md)
 - [`status` still called unreached voters down if it had found the leader](client/title5-status-miscounts-unreached-voters.md)
+- [A dossier was called refused after its certification had been saved](client/out5-dossier-refused-after-saving.md)
+- [A client of 0.4.0 was shut out of a record by its own fence](client/out5-old-client-fences-itself-off.md)
+- [A client of 0.4.0 could not write to existing rows while ledger time stood](client/out5-old-client-stalls-while-time-stands.md)
 
 ## Trade
 
@@ -402,6 +420,13 @@ Bills, credits, documents and bulk issue.
 - [A paper bill was issued as an electronic one](trade/trade4-paper-bill-issued-to-bearer.md)
 - [No presentation with a bill could be approved](trade/trade4-presentation-never-approved.md)
 - [A preview said "refused" of a presentation that was only "not now"](trade/trade4-preview-refuses-presentation.md)
+- [A client of 0.4.0 can still save the retry of a cancelled presentation](trade/ctl5-old-gateway-saves-cancelled-presentation.md)
+- [Under a leader of 0.4.0, one key saved a surrender that its preview said would be filed](trade/ctl5-preview-promises-filing-on-old-leader.md)
+- [A successor's repeat was called refused, and then saved by its approval](trade/out5-successor-refused-repeat-is-approved.md)
+- [A successor's repeat of a put overwrote a later value](trade/out5-successor-repeat-overwrites-record.md)
+- [A successor that repeated a presentation in its own name drew twice](trade/out5-successor-same-request-draws-twice.md)
+- [A bulk issue's `--blank` reached bills "to order of" a bank, if they were wrapped or lacked a field](trade/title5-default-blank-reaches-doubt.md)
+- [Ditto marks at the left of a manifest dropped every other bill](trade/title5-ditto-marks-drop-bills.md)
 
 ## Governance
 
@@ -455,6 +480,8 @@ Founding, votes, the guard on votes, and members' keys.
 - [A member that had lost its only writer key had to bring its governance key online](governance/lost-writer-key-cannot-prepare.md)
 - [A member that had left could not revoke a key from its vault](governance/trade4-leaver-cannot-prepare.md)
 - [By default, up founded a ledger that one member could fork](governance/up-founds-an-odd-set.md)
+- [An HSM that died between the drafts of a rotation blocked every later rotation](governance/ctl5-dead-hsm-blocks-offline-rotation.md)
+- [A profile whose writer key was revoked could not draft a new one](governance/ctl5-revoked-profile-cannot-prepare.md)
 
 ## Audit
 
@@ -508,6 +535,7 @@ Receipts, the verifiers, exports and the monitor.
 - [An export blanked the only copy of lost entries, which its killed run had fetched](audit/ops5-export-overwrites-killed-runs-only-copy.md)
 - [Without gaps.json an export could not prove entries of which it had the only copy](audit/ops5-lost-gaps-file-costs-held-entries.md)
 - [A folder of packs failed its audit if it held an anchor.json](audit/packs-beside-anchor-called-invalid.md)
+- [An older `--order` hid the newer one of the profile in `TIDEWATER_AS`](audit/title5-older-order-hides-default-profiles.md)
 
 ## Back office
 
@@ -571,6 +599,11 @@ Feeds, lists, the gateway, the console and the commands.
 - [A nested null switched dual control off](back-office/sdk5-null-lifts-dual-control.md)
 - [A gateway whose key was revoked still moved bills](back-office/sdk5-revoked-gateway-writes-on.md)
 - [One person's hung HSM held up every other token that has a profile](back-office/trade4-hung-hsm-stalls-other-tokens.md)
+- [An empty "controls" switched dual control off](back-office/con5-empty-controls-lift-dual-control.md)
+- [One token's hung HSM took previews and histories from its colleagues](back-office/con5-hung-hsm-fills-page-lane.md)
+- [A gateway whose key was revoked still gave out salts](back-office/con5-revoked-gateway-gives-salts.md)
+- [A slow reload left the token on the browser's disk](back-office/con5-slow-reload-leaves-token-on-disk.md)
+- [The console voted a member out on an old list of its bills](back-office/con5-vote-on-old-unfinished-business.md)
 
 ## Lab
 
@@ -588,3 +621,4 @@ The tests themselves.
 - [The fault suite could not judge back offices across a rise of apply](lab/suite-cannot-judge-rise-of-apply.md)
 - [Two tests rested on chance](lab/tests-that-rested-on-chance.md)
 - [Expected failures could hide a loss, a crash or a case that never ran](lab/expected-failures-hid-others.md)
+- [The disaster tests asked the product how many recoveries there had been](lab/judge-counts-by-the-product.md)

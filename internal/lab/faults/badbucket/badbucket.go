@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/bucket"
@@ -34,6 +35,7 @@ type Condition struct {
 // Bucket is one bucket on a loopback port of its own.
 type Bucket struct {
 	server *httptest.Server
+	shut   atomic.Bool
 
 	mutex     sync.Mutex
 	objects   map[string][]byte // each is replaced, never changed
@@ -64,6 +66,14 @@ func (b *Bucket) Impose(c Condition) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.condition = c
+}
+
+// Shut makes the bucket store nothing until the result is called, not even from a request that is under way.
+func (b *Bucket) Shut() (reopen func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.shut.Store(true)
+	return func() { b.shut.Store(false) }
 }
 
 // Packs returns the keys of the stored packs, oldest first.
@@ -150,6 +160,8 @@ func (b *Bucket) answer(w http.ResponseWriter, r *http.Request, key string, data
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch stored, has := b.objects[key]; {
+	case r.Method == http.MethodPut && b.shut.Load():
+		http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", http.StatusServiceUnavailable)
 	case r.Method == http.MethodPut:
 		b.objects[key] = data
 	case r.Method != http.MethodGet:
