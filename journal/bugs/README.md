@@ -622,3 +622,4 @@ The tests themselves.
 - [Two tests rested on chance](lab/tests-that-rested-on-chance.md)
 - [Expected failures could hide a loss, a crash or a case that never ran](lab/expected-failures-hid-others.md)
 - [The disaster tests asked the product how many recoveries there had been](lab/judge-counts-by-the-product.md)
+- [Eight smaller bugs stay open in 0.5.0](lab/smaller-bugs-open-in-0.5.0.md)
