@@ -147,7 +147,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 		bringBack := r.overlook(observer)
 		r.destroy(r.Nodes()...)
 		reopen := buckets["bank2"].Shut() // A killed node's last upload may still be in its socket.
-		if round > 0 { // as if its later uploads had not arrived
+		if round > 0 {                    // as if its later uploads had not arrived
 			r.losePacksFrom(stored, buckets["bank2"], done)
 			copies[round], err = audit.OpenPacks(r.ctx, r.open(buckets["bank2"]), done.Trust)
 			r.must(err)
