@@ -614,7 +614,7 @@ The tests themselves.
 - [`FuzzApply` failed once as its time ran out](lab/fuzz-fails-as-its-time-ends.md)
 - [The test of a leader's hung reads once met no read](lab/hung-reads-test-met-no-read.md)
 - [The test of unread key updates hung for a quarter of an hour](lab/key-update-test-hangs.md)
-- [A paused node was gone, with nothing in its log (not seen again)](lab/paused-node-gone.md)
+- [A paused node was gone, with nothing in its log (no fault of the product shown)](lab/paused-node-gone.md)
 - [The lab's proxy ran out of descriptors during a long cut](lab/proxy-ran-out-of-descriptors.md)
 - [The race detector crashes in tests that use a fake clock](lab/race-detector-crashes-in-bubbles.md)
 - [The race tests of `store` took 225 s, and once 691 s](lab/store-race-tests-slow.md)
@@ -623,3 +623,5 @@ The tests themselves.
 - [Expected failures could hide a loss, a crash or a case that never ran](lab/expected-failures-hid-others.md)
 - [The disaster tests asked the product how many recoveries there had been](lab/judge-counts-by-the-product.md)
 - [Eight smaller bugs stay open in 0.5.0](lab/smaller-bugs-open-in-0.5.0.md)
+- [Eleven bugs have their scripts as expected failures, and no fix yet (open)](lab/scripted-bugs-open-in-0.5.0.md)
+- [Three tests failed now and then in their set-up](lab/three-races-in-new-set-ups.md)

@@ -1,4 +1,4 @@
-# A paused node was gone, with nothing in its log (not seen again)
+# A paused node was gone, with nothing in its log (no fault of the product shown)
 
 **Found by** the project's fault suite before 0.2.0, twice: in the [short form of `retire`](../../checks/faults.md#a-paused-node-that-ended), and in the first [`go-betweens`](../../decisions/regions.md).
 
@@ -12,5 +12,7 @@
   within an hour of that run's record. Whether the run had it is not recorded, nor why the other nodes would have lived.
 
 **Tried.** 83 pauses at the time, and 270 by an independent test, did not repeat it. Nor did 150 pauses of three real nodes at 500 writes/s, each with a SIGHUP while it was stopped: all three lived, and no answer was wrong or unknown.
+
+**Seen again** before 0.5.0, in `impatient`. The shell that had started the suite in the background ended while two nodes were paused, and both were gone with "signal: hangup". That fits the third point above.
 
 **Status.** Nothing was fixed, and nothing shows a fault of the product. With no case that shows it, it has no expected failure. The suite reports a node that ends unprovoked, and names the signal.
