@@ -55,6 +55,7 @@ Elections, replication, changes of the voters and ledger time.
 - [One slow client at the leader held ledger time back after an outage](consensus/title5-one-slow-client-holds-time-back.md)
 - [One slow voter in a bare majority backdated writes after a power cut](consensus/title5-one-slow-voter-backdates-after-restart.md)
 - [A step back of all clocks let the next step ahead count at once](consensus/title5-step-back-opens-step-ahead.md)
+- [One member's fast clocks moved ledger time ahead while another voter was down](consensus/last5-one-members-fast-clock-leaps-time.md)
 
 ## Links
 

@@ -262,18 +262,29 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 		return time.Duration(epoch.Add(s.now+2*time.Minute)-s.node(s.leader()).state.Time()) * ms
 	}
-	for name, voters := range map[string]int{"in an even set": 4, "in an odd set, with members": 5} {
-		t.Run(name, func(t *testing.T) {
-			story(t, voters, func(s *stage) {
-				s.membersTellTime, s.membersSkew = voters == 5, 2*time.Minute
-				s.expect(lag(s, voters) < time.Second, "it is dated right")
+	t.Run("in an even set", func(t *testing.T) {
+		story(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
+	})
+	// To the voters this looks the same as two fast clocks, which are a minority too.
+	for _, told := range []bool{false, true} {
+		t.Run(fmt.Sprint("in an odd set, with members: ", told), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				s.membersTellTime, s.membersSkew = told, 2*time.Minute
+				known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
 			})
 		})
 	}
-	// To the voters this looks the same as two fast clocks, which are a minority too.
-	t.Run("in an odd set, with no members", func(t *testing.T) {
-		story(t, 5, func(s *stage) {
-			known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
-		})
+}
+
+// Of two members, the later clock is their median.
+func TestOneMembersFastVoterAndClientMoveNoLedgerTime(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.free, s.membersTellTime, s.membersSkew = true, true, 5*time.Hour
+		s.restartAhead(2)
+		s.runFor(2 * time.Second)
+		s.kill(3)
+		s.runFor(3 * time.Second)
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+		s.expectLedgerTime(0)
 	})
 }

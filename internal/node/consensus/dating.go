@@ -68,11 +68,8 @@ func (d *dater) compareClocks(leads bool) {
 		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
 			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
 			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept, nor outweigh
-			// the members, nor half of an even set, which is no minority either.
+			// half of an even set, which is no minority either. The members' time may be one member's, so it only holds time back.
 			borneOut := k.check.steady
-			if d.membersHeard {
-				borneOut = max(borneOut, d.members)
-			}
 			if half := (len(set.Voters) + 1) / 2; half <= len(offsets) && len(offsets) < len(set.Voters) {
 				borneOut = max(borneOut, offsets[len(offsets)-half])
 			}
