@@ -225,6 +225,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent test of the fixes to title, bearer bills, ledger time and status](checks/title-and-time-fixes-tested.md) | A second test of the fixes to verdicts, bearer bills, ledger time and status. |
 | [An independent check of writes' outcomes in 0.5.0](checks/outcome-fixes-tested.md) | A record of the fixed code under faults, and a second test of the fixes to writes' outcomes. |
 | [An independent test of the fixes to storage and buckets](checks/storage-fixes-tested.md) | A second test of the fixes to vouching, snapshots, buckets and damaged packs. |
+| [An independent check after the last fixes of 0.5.0](checks/later-fixes-tested.md) | A light record under faults, and a test of the fixes that the second tests led to. |
 
 ## Measurements
 

@@ -10,3 +10,5 @@
 
 The drill removes a bucket's later packs, and some pack stayed. Our first guess was a void pack that can be told only beside the true one, so the drill now removes packs until none is left.
 But in 17 runs it never needed a second pass. The other guess is a killed node's last upload, which arrives after the listing. The bucket now stores nothing meanwhile. We have forced neither cause.
+
+[A second reader](../../checks/later-fixes-tested.md) found the other changes as strict, but the repeated removal narrower: it would also take away a void pack that a plan cannot tell from a true one. That case has no test of its own yet.
