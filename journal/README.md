@@ -226,6 +226,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent check of writes' outcomes in 0.5.0](checks/outcome-fixes-tested.md) | A record of the fixed code under faults, and a second test of the fixes to writes' outcomes. |
 | [An independent test of the fixes to storage and buckets](checks/storage-fixes-tested.md) | A second test of the fixes to vouching, snapshots, buckets and damaged packs. |
 | [An independent check after the last fixes of 0.5.0](checks/later-fixes-tested.md) | A light record under faults, and a test of the fixes that the second tests led to. |
+| [An independent test of the fixes to the auditor's tools](checks/audit-fixes-tested.md) | A second test of the fixes to exports and to the auditor's verdicts. |
 
 ## Measurements
 

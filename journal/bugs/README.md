@@ -537,6 +537,9 @@ Receipts, the verifiers, exports and the monitor.
 - [Without gaps.json an export could not prove entries of which it had the only copy](audit/ops5-lost-gaps-file-costs-held-entries.md)
 - [A folder of packs failed its audit if it held an anchor.json](audit/packs-beside-anchor-called-invalid.md)
 - [An older `--order` hid the newer one of the profile in `TIDEWATER_AS`](audit/title5-older-order-hides-default-profiles.md)
+- [An accepted loss is called a fault once its proposal is lost (open)](audit/aud5-lost-proposal-called-fault.md)
+- [A gap with too few votes hid a fork from the audit](audit/aud5-unsettled-loss-hides-fork.md)
+- [A void receipt gets no verdict beside a void anchor or export (open)](audit/aud5-void-receipt-gets-no-verdict.md)
 
 ## Back office
 

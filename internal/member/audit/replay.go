@@ -110,10 +110,10 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 	replayed := r.report // what a later audit may build on
 	if len(e.tiles.gaps) == 0 {
 		r.report.Lost = r.machine.Roster().Lost
-	} else if r.report.Remainder, err = r.checkRemainder(ctx, genesis, options.Lost); err != nil {
+	} else if r.report.Remainder, err = r.checkRemainder(ctx, genesis, options.Lost); err != nil && !errors.Is(err, ErrLossUnsettled) {
 		return nil, err
 	}
-	if err := r.finish(options.Anchor); err != nil {
+	if err := cmp.Or(r.finish(options.Anchor), err); err != nil { // A proved fault outweighs a doubt.
 		return nil, err
 	}
 	r.report.Size, r.report.Root = r.tree.Size(), r.tree.Root()
