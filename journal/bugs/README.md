@@ -629,3 +629,4 @@ The tests themselves.
 - [Eight smaller bugs stay open in 0.5.0](lab/smaller-bugs-open-in-0.5.0.md)
 - [Eleven bugs have their scripts as expected failures, and no fix yet (open)](lab/scripted-bugs-open-in-0.5.0.md)
 - [Three tests failed now and then in their set-up](lab/three-races-in-new-set-ups.md)
+- [The test of a long link's strands failed once in CI (cause inferred)](lab/long-link-test-starved.md)
