@@ -608,6 +608,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [A gateway whose key was revoked still gave out salts](back-office/con5-revoked-gateway-gives-salts.md)
 - [A slow reload left the token on the browser's disk](back-office/con5-slow-reload-leaves-token-on-disk.md)
 - [The console voted a member out on an old list of its bills](back-office/con5-vote-on-old-unfinished-business.md)
+- [A write was signed 50 s after its token had been removed](back-office/sdk5-removed-token-writes-on.md)
 
 ## Lab
 
