@@ -18,7 +18,7 @@ import (
 // Variable has the URL that scripts/s3-server prints.
 const Variable = "TIDEWATER_TEST_S3"
 
-// The credentials of that server.
+// The credentials of that server. The names n1 to n99 are access keys too, with the same secret.
 const (
 	AccessKey = "test"
 	Secret    = "test-secret"

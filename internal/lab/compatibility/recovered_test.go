@@ -56,7 +56,9 @@ func TestBucketsThat040FilledServeThisRelease(t *testing.T) {
 	for _, node := range n.Nodes() {
 		settings := server.NewBucket()
 		urls = append(urls, settings.URL)
-		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) { s.Bucket = &nodedir.Bucket{Settings: settings, KeepBytes: 1} }))
+		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) {
+			s.Bucket = &nodedir.Bucket{Settings: settings, KeepBytes: 1, SharedForTests: true} // All have one access key.
+		}))
 	}
 	n.startAll(old)
 	must(n.Await(n.ctx, func(s *client.Status) bool {

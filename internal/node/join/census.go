@@ -24,7 +24,7 @@ const (
 type census struct {
 	began         time.Time
 	count         copies.Count
-	holdings      map[string]copies.Holding // the same as others
+	holdings      map[string]copies.Holding // those of others that may be a ground for dropping a pack
 	others        map[string]holding        // of those that answered
 	heardMajority bool                      // of the voters, in this census or an earlier one
 	relieved      bool                      // this node is retired, and the voters can do without it
@@ -68,7 +68,7 @@ func (n *Node) takeCensuses(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		c := n.count(n.holding(), askEach(ctx, n, serving, request{kind: askHolding}, readHolding))
+		c := n.count(n.holding(), talkToEach(ctx, n, serving, n.askForCensus))
 		if c.began = began; ctx.Err() != nil {
 			return
 		}
@@ -97,7 +97,9 @@ func (n *Node) count(own holding, others map[string]holding) *census {
 	}
 	c := &census{count: copies.Take(holdings, voters, n.Accepted()), others: others, holdings: map[string]copies.Holding{}}
 	for _, h := range holdings[1:] {
-		c.holdings[h.Node] = h
+		if others[h.Node].compared {
+			c.holdings[h.Node] = h
+		}
 	}
 	heard := slices.DeleteFunc(slices.Clone(holdings), func(h copies.Holding) bool { return !slices.Contains(voters, h.Node) })
 	c.heardMajority = 2*len(heard) > len(voters) || n.heardMajority()

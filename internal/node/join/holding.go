@@ -18,6 +18,8 @@ type holding struct {
 	// readBack is how many entries it has read back against its tree since the last retirement that it knows of.
 	// It is 0 while its history is not whole.
 	readBack uint64
+	// compared says that this node knows whether the two have their buckets under one access key. It is not sent.
+	compared bool
 }
 
 func (h holding) append(b []byte) []byte {
@@ -134,6 +136,10 @@ func (n *Node) isRetired(name string) bool { return slices.Contains(n.named(gove
 
 // askEach sends one request to some other nodes at once, and returns the replies of those that answer.
 func askEach[T any](ctx context.Context, n *Node, names []string, q request, read func(*entry.Reader) T) map[string]T {
+	return talkToEach(ctx, n, names, func(l *link) (T, error) { return ask(l, q, read) })
+}
+
+func talkToEach[T any](ctx context.Context, n *Node, names []string, talk func(*link) (T, error)) map[string]T {
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
 	replies := map[string]T{}
@@ -147,7 +153,7 @@ func askEach[T any](ctx context.Context, n *Node, names []string, q request, rea
 				return
 			}
 			defer l.close()
-			if reply, err := ask(l, q, read); err == nil {
+			if reply, err := talk(l); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				replies[name] = reply

@@ -122,6 +122,8 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 			s.readBack.asked.Store(true)
 		}
 		return s.holdingOf(q.span).append, nil
+	case askAccount:
+		return accountClaim(s.Bucket.Account()).append, nil
 	case askHashes:
 		return s.hashes(q.subtrees).append, nil
 	case askList, askPoint:

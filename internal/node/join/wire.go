@@ -31,6 +31,7 @@ const (
 	askHolding                        // what the source holds of the history, or of a span if one is given
 	askHashes                         // the hashes that it knows of some subtrees
 	askPin                            // have the source pin its state as it is; the reply is the size of its old state, or 0
+	askAccount                        // a digest of its bucket's access key
 )
 
 type request struct {

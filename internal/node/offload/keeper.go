@@ -4,7 +4,7 @@
 //
 //   - The node has just read the whole pack back, and checked each entry against its own tree (ledger.Rely). No other
 //     node's word stands in for that.
-//   - A bucket is the copy of one node only (yields), so nodes that hold a range hold it in different places.
+//   - A bucket, or all that one access key opens, is the copy of one node only (yields), so nodes that hold a range hold it in different places.
 //   - The range is plentiful, so the node can get it again if its bucket loses it.
 //
 // A pack that the bucket has lost is a hole like any other. docs/bucket.md is the operator's side of this.
@@ -63,6 +63,7 @@ type Config struct {
 type Keeper struct {
 	Config
 	inventory inventory
+	accounts  accounts
 	probed    atomic.Pointer[probe]
 	planned   atomic.Pointer[plan]
 
@@ -87,6 +88,7 @@ var errUnasked = errors.New("the bucket has yet to answer")
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, inventory: inventory{byFirst: map[uint64][]item{}}, busy: map[uint64]context.CancelFunc{}, failures: map[uint64]failure{}}
 	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}}
+	k.accounts.sharers = map[string]bool{}
 	k.probed.Store(&probe{err: errUnasked})
 	k.planned.Store(&plan{})
 	return k
@@ -159,26 +161,34 @@ func (k *Keeper) self() (governance.Peer, bool) {
 	return governance.Peer{Name: k.Name}, false
 }
 
+// rivals returns the nodes whose copy may be in this node's bucket, or under its access key.
 func (k *Keeper) rivals() []string {
+	return k.rivalsAmong(slices.Concat(k.probed.Load().users, k.accounts.claimants()))
+}
+
+func (k *Keeper) rivalsAmong(sharers []string) []string {
 	self, listed := k.self()
 	if !listed || self.Role == governance.Retired || k.Store.SharedForTests {
 		return nil
 	}
-	return rivals(self, k.probed.Load().users, k.Listed())
+	return rivals(self, sharers, k.Listed())
 }
 
 // lastingRivals leaves out the member's own node that this one replaces, or is replaced by. In the transition both are listed
 // as voters, but no set has both, so no majority counts their bucket twice.
-func (k *Keeper) lastingRivals() []string {
+func (k *Keeper) lastingRivals(sharers []string) []string {
 	self, _ := k.self()
-	return slices.DeleteFunc(k.rivals(), func(name string) bool {
+	return slices.DeleteFunc(k.rivalsAmong(sharers), func(name string) bool {
 		sibling := slices.ContainsFunc(k.Listed(), func(p governance.Peer) bool { return p.Name == name && p.Owner == self.Owner })
 		return sibling && !mayVoteTogether(k.Roster(), k.Name, name)
 	})
 }
 
 // goesOnRelying tells whether the packs that the node has dropped still count as its copy.
-func (k *Keeper) goesOnRelying() bool { return k.KeepBytes > 0 && !yields(k.Name, k.lastingRivals()) }
+func (k *Keeper) goesOnRelying() bool {
+	sharers := slices.Concat(k.probed.Load().users, corroborated(k.accounts.claimants(), k.Listed()))
+	return k.KeepBytes > 0 && !yields(k.Name, k.lastingRivals(sharers))
+}
 
 // relies tells whether the bucket may become the node's only copy of anything more.
 func (k *Keeper) relies() bool { return k.KeepBytes > 0 && !yields(k.Name, k.rivals()) }

@@ -47,9 +47,12 @@ func (k *Keeper) Check(causes *protocol.Causes) {
 	case p.trouble != nil:
 		causes.Add(protocol.CauseBucketFailing, "%d packs cannot be stored in its bucket or read from it: %v", len(p.resting), p.trouble)
 	}
-	if rivals := k.lastingRivals(); len(rivals) > 0 {
+	if rivals := k.lastingRivals(k.probed.Load().users); len(rivals) > 0 {
 		causes.Add(protocol.CauseBucketShared, "it shares its bucket with %.200q, and a bucket counts as the copy of one node only; give each node its own, "+
 			"and delete the objects under nodes/ of those that do not use this one",
 			strings.Join(rivals, ", "))
+	} else if rivals := k.lastingRivals(k.accounts.claimants()); len(rivals) > 0 {
+		causes.Add(protocol.CauseBucketShared, "its bucket has the same access key as that of %.200q, and all that one key can delete is one copy; "+
+			"give each member's bucket an account of its own", strings.Join(rivals, ", "))
 	}
 }

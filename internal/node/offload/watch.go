@@ -38,7 +38,11 @@ func (k *Keeper) watch(ctx context.Context) {
 	var nextListing time.Time
 	for ctx.Err() == nil {
 		last := k.probed.Load()
-		users, err := k.listUsers(ctx)
+		var users []string
+		err := k.findAccount(ctx)
+		if err == nil {
+			users, err = k.listUsers(ctx)
+		}
 		if began := time.Now(); err == nil && (began.After(nextListing) || last.err != nil) {
 			var listed []pack.Object
 			if listed, err = bucket.ListPacks(ctx, k.Store); err == nil {

@@ -1,16 +1,26 @@
 # Buckets under one account count as separate copies
 
-**Found by** a review of the manual, and shown on real nodes by an independent test of the operator's tools. Both were by a model. **It is open.**
+**Found by** a review of the manual, and shown on real nodes by an independent test of the operator's tools. Both were by a model. **It is fixed for one access key, and open for several keys of one account.**
 
-**How it shows.** Four nodes each have a bucket on one server, under one access key. All drop their first pack, and `status` counts four copies. That key deletes the four objects, and the entries are lost.
+**How it showed.** Four nodes each had a bucket on one server, under one access key. All dropped their first pack, and `status` counted four copies. That key deleted the four objects, and the entries were lost.
 
-**Cause.** A node knows a shared bucket only by the objects under `nodes/` in it.
+**Cause.** A node knew a shared bucket only by the objects under `nodes/` in it.
 
-**Why no fix is complete.** Who can delete from a bucket is not something that S3 tells a node. One account can give each bucket a key of its own, a policy can give a stranger the right to delete, an organisation can own many
-accounts, and one server can have many names. The node's requests and answers can be the same in all these cases as with separate owners. The same is true of disks: four machines in one cloud account are four copies that one key can delete.
-The script destroys every copy that there is, and no promise covers that.
+**Fix.** In each census a node with a bucket asks the others for a digest of their access keys. One with the same key is treated as one in the same bucket: its copy is no ground for a drop, and only the first by name drops.
+A node that has yet to find its credentials says so, and is not counted meanwhile. Otherwise nodes that start together would all drop before they had compared.
 
-**What could be done, and was not tried.** Nodes could tell each other a hash of their bucket's host and access key, and treat a match as a shared bucket. That would catch members who have passed one secret round, as in the script, and no other form of this.
-It needs a new field in the census, and an account for each node in every test and example that has real buckets.
+- **The secret is not in the digest,** since other members could then guess a weak one offline.
+- **The node's name is,** or a liar could repeat its victim's digest.
+- **The host is in it only for a short key.** One provider's key opens buckets at the hosts of all its regions, while two private servers may both have a key called `admin`.
+- **Packs come back only on the word of two members.** A liar may know an access key. Alone it can stop that node's further drops, with a warning that names it, until the key is changed. It cannot turn the node's remote packs into holes.
+  So two members that had dropped packs under one key before this fix are warned, and still count twice. A third member had those packs when they were dropped.
 
-**Test.** `TestBucketsUnderOneAccount` is the expected failure `one-account-holds-all-buckets`.
+**Why no fix is complete.** Who can delete from a bucket is not something that S3 tells a node. One account can give each bucket a key or a role of its own, a policy can give a stranger the right to delete, and an organisation can own many
+accounts. The same is true of disks: four machines in one cloud account are four copies that one key can delete.
+
+**Rejected.** A listing may name each object's owner. But a server may give one name for all its customers, whose nodes could then never drop a pack, whatever they changed. No provider was at hand to test that on.
+
+**Tests.** `TestBucketsUnderOneAccount` has real nodes take their history back under one key, and then deletes the buckets. Its first part, with a key for each node, is the expected failure `one-account-holds-all-buckets`.
+Before the fix, that part showed the same symptom under one key. `TestACopyUnderTheSameAccessKeyIsNoGroundForADrop` has the claims.
+
+**Cost.** One more round trip in each census. Nodes of 0.4.0 give no digest, and count as separate.
