@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -27,8 +26,9 @@ func TestALeaderReadsForAReturningFollowerOneFetchAtATime(t *testing.T) {
 			s.runFor(ms)
 			s.deliver(0, ack)
 		}
-		reading := s.counts["fetches from the ledger"] - before
-		known.Bug(t, "load4-returning-follower-swamps-leader", func() error { return known.Excess("the count of reads at once", reading, 1, 2*writes+1) })
+		if reading := s.counts["fetches from the ledger"] - before; reading != 1 {
+			t.Errorf("%d reads are under way at once", reading)
+		}
 		s.node(1).readsHang = false
 		s.release(acks)
 		s.runFor(time.Second)

@@ -17,8 +17,7 @@ type Fetch struct {
 	number      uint64
 	follower    string
 	supplied    bool // this node reads as that follower's supplier
-	term, epoch uint64
-	inFlight    int // bytes before the first message
+	inFlight    int  // bytes before the first message
 	limits      Limits
 	certificate *entry.Certificate // a supplier's newest
 }
@@ -48,10 +47,15 @@ type Loaded struct {
 // A hole from damage is usually repaired sooner.
 const lackingAfter = 3
 
+// fetchFor has a follower wait for entries from the ledger's files. A read holds megabytes and cannot be called off, so
+// a follower has one at a time, however often its stream restarts or this node is elected again.
 func (r *replicator) fetchFor(p *progress) {
+	if p.fetching = true; r.host.readsFor(p.name) {
+		return
+	}
 	f := Fetch{
 		From: p.next, End: r.commit, MaxBytes: p.fitting(r.limits.messageBytes(p.windowBytes)),
-		follower: p.name, term: r.term, epoch: p.epoch, inFlight: p.windowBytes, limits: r.limits,
+		follower: p.name, inFlight: p.windowBytes, limits: r.limits,
 	}
 	f.limits.WindowBytes = r.windowFor(p)
 	if r.host.awaitsSnapshot(p) {
@@ -59,18 +63,17 @@ func (r *replicator) fetchFor(p *progress) {
 	} else if p.width.narrow() || p.width.Crowded {
 		f.limits.WindowBytes = min(f.limits.WindowBytes, p.windowBytes+p.width.Room)
 	}
-	p.fetching = true
 	r.host.fetch(f)
 }
 
 func (r *replicator) fetched(now head, f Fetch, loaded Loaded) {
 	r.head = now
 	p := r.byName[f.follower]
-	if p == nil || p.epoch != f.epoch {
+	if p == nil || !p.fetching {
 		return
 	}
-	if p.fetching = false; p.next != f.From {
-		return // it has had those entries together with a neighbour
+	if p.fetching = false; p.next != f.From || p.windowBytes > f.inFlight {
+		return // its stream has restarted elsewhere, or it has had those entries together with a neighbour
 	}
 	if loaded.Err == nil {
 		if r.sendEntries(p, loaded); r.host.awaitsSnapshot(p) {

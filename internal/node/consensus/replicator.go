@@ -50,6 +50,7 @@ type head struct {
 type host interface {
 	send(to string, m *Message)
 	fetch(f Fetch)
+	readsFor(follower string) bool
 	eventf(format string, args ...any)
 	treeAt(size uint64) (merkle.Hash, error)
 	awaitsSnapshot(p *progress) bool
@@ -68,8 +69,7 @@ func (c *Core) head() head {
 }
 
 func (c *Core) fetch(f Fetch) {
-	f.number = c.reading.beginLoad(c.clock.now)
-	c.effects.Fetch = append(c.effects.Fetch, f)
+	c.effects.Fetch = append(c.effects.Fetch, c.reading.beginLoad(f, c.clock.now))
 }
 
 // Fetched takes the answer to one of Effects.Fetch.
@@ -77,7 +77,7 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 	c.reading.endLoad(f.number)
 	if c.clock.advance(now); f.supplied {
 		c.supplyFetched(f, loaded)
-	} else if c.leading != nil && f.term == c.term {
+	} else if c.leading != nil {
 		c.leading.fetched(c.head(), f, loaded)
 	}
 }

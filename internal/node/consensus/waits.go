@@ -14,8 +14,8 @@ type reading struct {
 }
 
 type load struct {
-	number uint64
-	at     time.Duration
+	Fetch
+	at time.Duration
 }
 
 // Preparing names the oldest batch of writes for which the owner is reading rows, by a number that no other has. It is 0 if there is none.
@@ -25,14 +25,21 @@ func (c *Core) Preparing(batch uint64) {
 	}
 }
 
-func (r *reading) beginLoad(now time.Duration) (number uint64) {
+// beginLoad returns a Fetch with its number.
+func (r *reading) beginLoad(f Fetch, now time.Duration) Fetch {
 	r.issued++
-	r.loads = append(r.loads, load{r.issued, now})
-	return r.issued
+	f.number = r.issued
+	r.loads = append(r.loads, load{f, now})
+	return f
 }
 
 func (r *reading) endLoad(number uint64) {
 	r.loads = slices.DeleteFunc(r.loads, func(l load) bool { return l.number == number })
+}
+
+// readsFor tells whether a Fetch that this node made for a follower, as its leader, has yet to be answered.
+func (c *Core) readsFor(follower string) bool {
+	return slices.ContainsFunc(c.reading.loads, func(l load) bool { return l.follower == follower && !l.supplied })
 }
 
 // batchWait is for how long the oldest batch has been stuck.

@@ -1,33 +1,46 @@
 package pipeline
 
-import "tidewater.example/tidewater/internal/node/replica"
+import "sync"
 
 // earlyAppends is how many appends may wait for the disk at once. They come about once a millisecond, and a
 // busy disk takes several for a batch of reads.
 const earlyAppends = 16
 
-// prepareEarly begins to prepare an append beside the ones before it, if their rows come from the disk. One after
-// another they would wait for it in turn, and fall behind. It returns nil if it has not begun, and otherwise a channel
-// that closes once the message is prepared.
-func (p *Pipeline) prepareEarly(message *replica.Message) <-chan struct{} {
-	if !message.InStream() || len(message.Entries) == 0 || !p.State.IsCold() {
-		return nil
-	}
-	prepared := make(chan struct{})
+// early prepares appends beside the ones before them, for a node whose rows come from the disk. One after another they
+// would wait for it in turn, and fall behind. A prepared append holds its rows, which can be many times its size.
+// So only the next earlyAppends are prepared, and the others wait as they came.
+type early chan earlyAppend
+
+type earlyAppend struct {
+	prepare func()
+	taken   chan struct{}
+}
+
+// add never waits. The caller must call finish when the append's turn has come. That returns once prepare has run.
+func (e early) add(prepare func()) (finish func()) {
+	a := earlyAppend{sync.OnceFunc(prepare), make(chan struct{})}
 	select {
-	case p.early <- func() { p.Replica.Prepare(message); close(prepared) }:
-		return prepared
-	case <-p.stopped:
-		return nil
+	case e <- a:
+	default:
+	}
+	return func() {
+		a.prepare()
+		close(a.taken)
 	}
 }
 
-func (p *Pipeline) prepareAppends() {
+// run prepares one append at a time.
+func (e early) run(stopped <-chan struct{}) {
 	for {
 		select {
-		case prepare := <-p.early:
-			prepare()
-		case <-p.stopped:
+		case a := <-e:
+			a.prepare()
+			select {
+			case <-a.taken:
+			case <-stopped:
+				return
+			}
+		case <-stopped:
 			return
 		}
 	}

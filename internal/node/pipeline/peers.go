@@ -13,6 +13,8 @@ const (
 	fewEntries = 96
 	// One with more than manyEntries is not even checked by its link's goroutine, so heartbeats and pings overtake it.
 	manyEntries = 512
+	// sliceBytes is what a decoded message holds for each entry, beside its frame.
+	sliceBytes = 24
 )
 
 // Mesh is the links to the other nodes, as in package peer.
@@ -71,14 +73,15 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	}
 	message.Arrived = time.Since(p.Clock.Began)
 	p.send(message.PassOn(from))
-	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || len(message.Entries) > manyEntries || p.passed.busy()) {
-		p.passed.addMessage(p.stopped, len(frame), func() {
-			if prepared != nil {
-				<-prepared
-			}
-			p.take(from, message)
-		})
-	} else {
+	cold := message.InStream() && len(message.Entries) > 0 && p.State.IsCold()
+	held := len(frame) + cap(message.Entries)*sliceBytes
+	switch {
+	case cold:
+		finish := p.early.add(func() { p.Replica.Prepare(message) })
+		p.passed.addMessage(p.stopped, held, func() { finish(); p.take(from, message) })
+	case message.InStream() && (len(message.Onward) > 0 || len(message.Entries) > manyEntries || p.passed.busy()):
+		p.passed.addMessage(p.stopped, held, func() { p.take(from, message) })
+	default:
 		p.take(from, message)
 	}
 	return nil

@@ -65,7 +65,7 @@ type Pipeline struct {
 
 	turn    turn
 	passed  passedOn
-	early   chan func() // to a goroutine that is free to prepare an append
+	early   early
 	fatal   chan error
 	stopped chan struct{}
 	workers sync.WaitGroup
@@ -94,7 +94,7 @@ func New(config Config) *Pipeline {
 	}
 	p.disk = &disk{Pipeline: p, due: wake.New()}
 	p.passed.open()
-	p.early = make(chan func())
+	p.early = make(early, maxPassedOn)
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
 	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
 	p.publish(config.Clock.Now())
@@ -113,7 +113,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	p.workers.Go(p.order)
 	p.workers.Go(func() { p.passed.run(p.stopped) })
 	for range earlyAppends {
-		p.workers.Go(p.prepareAppends)
+		p.workers.Go(func() { p.early.run(p.stopped) })
 	}
 	p.wake()
 	select {

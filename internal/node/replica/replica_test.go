@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -316,6 +317,9 @@ func TestNoMessageOfHistoryHasVeryManyEntries(t *testing.T) {
 	}
 	loaded := Load(a.ledger, Fetch{From: 1, End: a.Size(), MaxBytes: 512 << 10})
 	recent, _ := a.Recent(1, a.Size(), 512<<10)
+	if slices.ContainsFunc(loaded.Entries[len(loaded.Entries):cap(loaded.Entries)], func(e []byte) bool { return e != nil }) {
+		t.Error("a message keeps entries in memory that it does not carry")
+	}
 	if most := manyEntries + 2*(entry.MaxWrites+1); loaded.Err != nil || len(loaded.Entries) > most || len(recent) > most {
 		t.Fatalf("a message has %d entries from the files (%v), and %d from memory", len(loaded.Entries), loaded.Err, len(recent))
 	}
