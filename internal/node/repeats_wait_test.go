@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/effort"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -67,12 +66,10 @@ func TestANewWritesReceiptDoesNotWaitForTheReviewOfARepeat(t *testing.T) {
 		_, err := w.writer.Record(patient(t), client.Read{Node: "n1"}, "new")
 		return err
 	})
-	known.Bug(t, "load4-receipts-wait-behind-repeats", func() error {
-		select {
-		case err := <-answered:
-			return err
-		case <-time.After(2 * time.Second):
-			return known.Symptom("a write has been committed for 2 s, and has no receipt")
-		}
-	})
+	select {
+	case err := <-answered:
+		w.must(err)
+	case <-time.After(2 * time.Second):
+		t.Error("a write has been committed for 2 s, and has no receipt")
+	}
 }

@@ -251,3 +251,6 @@ func (l *Ledger) Missing() []Span {
 	}
 	return union(holes, l.Remote())
 }
+
+// InMemory tells whether Entry would answer for a position without reading a file or a bucket.
+func (l *Ledger) InMemory(position uint64) bool { return position >= l.window.Load().first }

@@ -29,13 +29,10 @@ func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Commi
 	for _, f := range finished {
 		b := f.Owner.(*batch)
 		b.committed = committed
-		switch {
-		case b.needsReview():
-			s.answerRepeatLater(b)
-		case q.first == nil:
+		if q.first == nil {
 			q.first, q.last = b, b
 			q.recruit()
-		default:
+		} else {
 			q.last.next, q.last = b, b
 		}
 	}
@@ -72,7 +69,9 @@ func (s *Server) answerWrites() {
 		a.answerChain(first)
 		s.desk.Lock()
 		for b := first; b != nil; b = b.next {
-			s.desk.Done(&b.Batch)
+			if b.held == nil {
+				s.desk.Done(&b.Batch)
+			}
 		}
 		q.idle = append(q.idle, a)
 	}
@@ -87,6 +86,11 @@ func (a *answerer) answerChain(first *batch) {
 	for b := first; b != nil; b = b.next {
 		if b.corks {
 			b.session.conn.Uncork(batchBytes)
+		}
+		if b.held != nil {
+			for _, v := range b.held.begin() {
+				a.reviewLater(v)
+			}
 		}
 	}
 }

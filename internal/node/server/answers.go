@@ -22,7 +22,7 @@ type answerer struct {
 	ledger intake.Ledger
 	prover merkle.Prover // of that ledger
 	reply  protocol.WriteReply
-	own    *state.DryRun // of view, once the present batch has needed it
+	own    *state.DryRun // of view, once the present review has needed it
 	view   state.View
 }
 
@@ -36,7 +36,6 @@ func (a *answerer) answer(b *batch) {
 		b.fail(protocol.Failf(protocol.CodeUnknown, "node %s passed these writes to a leader, and cannot tell whether they will commit", a.Name))
 	default:
 		a.answerJudged(b)
-		a.endReview()
 	}
 }
 
@@ -47,25 +46,30 @@ func (a *answerer) answerJudged(b *batch) {
 		return
 	}
 	position, place, exceptions := b.Verdict.Before, 0, b.Verdict.Exceptions
+	var held []*heldReply
 	for i, call := range b.calls {
 		own := 0
 		for own < len(exceptions) && own < call.writes && exceptions[own].Write < place+call.writes {
 			own++
 		}
-		if own > 0 && exceptions[0].Why == intake.Invalid {
-			b.session.fail(call.number, a.reviewSignature(b, i, exceptions[0]))
-		} else if b.late && own == call.writes && !b.MayBeSaved { // so no copy of it has made an entry
-			b.session.fail(call.number, errBusy)
-		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
+		if claims, err := a.build(b, i, position, place, exceptions[:own]); err != nil {
 			b.session.fail(call.number, a.unproved(err))
-		} else {
+		} else if claims == nil {
 			b.session.sendReceipts(call.number, &a.reply, certificate)
+		} else {
+			held = append(held, a.hold(i, place, claims))
 		}
 		position, place, exceptions = position+uint64(call.writes-own), place+call.writes, exceptions[own:]
 	}
 	a.Metrics.results[protocol.Saved].Add(float64(position - b.Verdict.Before))
-	a.Metrics.wait.Observe((a.now() - b.arrived).Seconds())
+	if held == nil {
+		a.observeWait(b)
+	} else {
+		b.held = &heldReplies{batch: b, certificate: certificate, replies: held}
+	}
 }
+
+func (s *Server) observeWait(b *batch) { s.Metrics.wait.Observe((s.now() - b.arrived).Seconds()) }
 
 // open turns to the ledger that proves a batch, and returns the certificate that the proofs lead to.
 func (a *answerer) open(b *batch) (certificate *entry.Certificate, err error) {
@@ -87,10 +91,10 @@ func (a *answerer) unproved(err error) *protocol.Failure {
 }
 
 // build makes the reply to a batch's request, whose entries begin at first, and whose first write has a place in the batch.
-func (a *answerer) build(b *batch, index int, first uint64, place int, exceptions []intake.Exception) (err error) {
+// It returns the final exceptions that name a write of the request, and leaves their review to the caller.
+func (a *answerer) build(b *batch, index int, first uint64, place int, exceptions []intake.Exception) (claims []intake.Exception, err error) {
 	a.reply = protocol.WriteReply{Size: first, Time: b.Verdict.Time, Results: a.reply.Results[:0]}
-	var request entry.Request
-	position, room := first, protocol.MaxPageSize
+	position := first
 	for i := range b.calls[index].writes {
 		var result protocol.Result
 		switch {
@@ -100,27 +104,20 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			position++
 		case !exceptions[0].Final():
 			result = denial(&exceptions[0], b.MayBeSaved)
-		case room < 0:
-			result = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full", Reason: "the reply has no room for this result"}
 		default:
-			if request.Bodies == nil {
-				_ = request.Parse(b.Requests[index]) // it has parsed before
-			}
-			result = a.judgeFinal(b, &request, i, exceptions[0])
-			room -= len(result.Header)
+			result, claims = unreviewed, append(claims, exceptions[0])
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if a.reply.Results = append(a.reply.Results, result); result.Outcome != protocol.Saved {
-			a.Metrics.results[result.Outcome].Inc()
 			exceptions = exceptions[1:]
 		}
 	}
 	if position > first {
 		a.reply.Proof, err = a.prover.Range(first, position)
 	}
-	return err
+	return claims, err
 }
 
 // split returns the two parts of a committed write entry.
@@ -152,6 +149,11 @@ func denial(e *intake.Exception, mayBeSaved bool) protocol.Result {
 
 // sendReceipts sends a reply, after the certificate that it cites unless the client has that.
 func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certificate *entry.Certificate) {
+	for i := range reply.Results {
+		if outcome := reply.Results[i].Outcome; outcome != protocol.Saved {
+			c.Metrics.results[outcome].Inc()
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.certificate != certificate {

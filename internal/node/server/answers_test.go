@@ -3,11 +3,11 @@ package server
 import (
 	"net"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -38,10 +38,15 @@ func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 		"lost, then refused":          {intake.Refused, true, protocol.Refused},
 		"used by an entry not stored": {intake.Earlier, false, protocol.Unknown},
 	} {
-		b := &batch{session: &session{ctx: t.Context()}, calls: []writeCall{{writes: 1}}, committed: &pipeline.Committed{Size: 9}, readUntil: time.Now().Add(time.Hour)}
-		b.Requests, b.MayBeSaved, b.Verdict.Before = [][]byte{request.Append(nil)}, test.mayBeSaved, 1
-		if err := a.build(b, 0, 9, 0, []intake.Exception{{Why: test.why, Position: 5}}); err != nil || a.reply.Results[0].Outcome != test.want {
-			t.Errorf("%s gives %+v, %v; want the outcome %v", name, a.reply.Results, err, test.want)
+		c := connect(t, a.Server)
+		b := &batch{session: c.session, calls: []writeCall{{writes: 1}}, committed: &pipeline.Committed{Size: 9, Certificate: new(entry.Certificate)}}
+		b.Requests, b.MayBeSaved = [][]byte{request.Append(nil)}, test.mayBeSaved
+		b.Verdict = intake.Verdict{Fate: intake.Judged, Before: 1, Exceptions: []intake.Exception{{Why: test.why, Position: 5}}}
+		if a.answer(b); b.held != nil {
+			a.carryOut(b.held.begin()[0])
+		}
+		if code, results := c.answer(); code != 0 || results[0].Outcome != test.want {
+			t.Errorf("%s gives %+v, %v; want the outcome %v", name, results, code, test.want)
 		}
 	}
 }

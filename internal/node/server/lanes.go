@@ -11,17 +11,17 @@ import (
 // lanes has the turns for each kind of work that a call can ask for. They are apart so that a party's own bulk
 // reads hold up neither its small reads nor its writes.
 type lanes struct {
-	rows    *turns // small gets, which mostly take microseconds but may each wait for the disk
-	bulk    *turns // pages, large gets, and proofs, which may read and hash a bundle of old entries
-	repeats *turns // the old entries that writes have met
-	notices *turns // the directory and the status
+	rows    *turns         // small gets, which mostly take microseconds but may each wait for the disk
+	bulk    *turns         // pages, large gets, and proofs, which may read and hash a bundle of old entries
+	reviews [depths]*turns // refusals, and the earlier entries that writes have met
+	notices *turns         // the directory and the status
 }
 
 func newLanes(threads int) lanes {
 	quarter := max(1, threads/4)
 	return lanes{
 		rows: newTurns(2*threads, 3*threads), bulk: newTurns(quarter, quarter+1),
-		repeats: newTurns(1, quarter+1), notices: newTurns(1, 2),
+		reviews: [depths]*turns{newTurns(1, quarter+1), newTurns(1, quarter+1)}, notices: newTurns(1, 2),
 	}
 }
 

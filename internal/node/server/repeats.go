@@ -13,28 +13,57 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// repeats holds the finished batches in which a write is refused, or has met an earlier entry. A write of a few bytes can make the
-// node read and hash megabytes to answer it. So each line is answered by a goroutine of its own, which takes a turn
-// for each such write. The desk bounds what waits here.
-type repeats struct {
-	mu    sync.Mutex
-	lines map[admission.Line][]*batch // a line is listed while its goroutine runs
+// depth is how far back a review must read.
+type depth int
+
+const (
+	recent   depth = iota // rows, and entries that are in memory
+	archived              // entries that are in the archive's files, or in a bucket
+	depths
+)
+
+// review is the work of one depth that a batch's replies wait for.
+type review struct {
+	*heldReplies
+	depth depth
+	until time.Time // nothing is read for it after this
 }
 
-// answerRepeatLater never waits.
-func (s *Server) answerRepeatLater(b *batch) {
-	b.readUntil = time.Now().Add(turnWait)
+// repeats holds the reviews that have yet to begin. A write of a few bytes can make the node read and hash megabytes
+// to answer it. So each line is served by a goroutine of its own, which takes a turn for each such write. The desk
+// bounds what waits here.
+type repeats struct {
+	mu    sync.Mutex
+	lines map[reviewLine][]*review // a line is listed while its goroutine runs
+}
+
+// reviewLine keeps the depths apart, so that the loser of a race for a busy document never waits for a slow archive.
+type reviewLine struct {
+	admission.Line
+	depth depth
+}
+
+// reviewLater never waits for the disk. The caller must not hold the desk.
+func (s *Server) reviewLater(v *review) {
+	line, now := reviewLine{admission.Line{Member: v.Line, Old: v.Old}, v.depth}, time.Now()
+	var late []*review // behind a read that hangs they would fill the desk, and keep new writes out
 	s.repeats.mu.Lock()
-	defer s.repeats.mu.Unlock()
-	line := admission.Line{Member: b.Line, Old: b.Old}
 	waiting, running := s.repeats.lines[line]
-	if s.repeats.lines[line] = append(waiting, b); !running {
-		s.workers.Go(func() { s.answerRepeats(line) })
+	for len(waiting) > 0 && now.After(waiting[0].until) {
+		late = append(late, waiting[0])
+		waiting[0], waiting = nil, waiting[1:]
+	}
+	if s.repeats.lines[line] = append(waiting, v); !running {
+		s.workers.Go(func() { s.serveLine(line) })
+	}
+	s.repeats.mu.Unlock()
+	for _, v := range late {
+		s.endReview(v)
 	}
 }
 
-// next returns a line's oldest batch. If there is none, the line's goroutine must end.
-func (r *repeats) next(line admission.Line) *batch {
+// next returns a line's oldest review. If there is none, the line's goroutine must end.
+func (r *repeats) next(line reviewLine) *review {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	waiting := r.lines[line]
@@ -42,23 +71,29 @@ func (r *repeats) next(line admission.Line) *batch {
 		delete(r.lines, line)
 		return nil
 	}
-	b := waiting[0]
+	v := waiting[0]
 	waiting[0], r.lines[line] = nil, waiting[1:]
-	return b
+	return v
 }
 
-func (s *Server) answerRepeats(line admission.Line) {
+func (s *Server) serveLine(line reviewLine) {
 	a := &answerer{Server: s}
-	for b := s.repeats.next(line); b != nil; b = s.repeats.next(line) {
-		// A batch that begins in time gets a time of its own. Otherwise each of a long line would be cut off as it began.
-		now := time.Now()
-		if b.late = now.After(b.readUntil); !b.late {
-			b.readUntil = now.Add(turnWait)
+	for v := s.repeats.next(line); v != nil; v = s.repeats.next(line) {
+		// A review that begins in time gets a time of its own. Otherwise each of a long line would be cut off as it began.
+		if now := time.Now(); !now.After(v.until) {
+			v.until = now.Add(turnWait)
+			a.carryOut(v)
 		}
-		a.answer(b)
+		s.endReview(v)
+	}
+}
+
+func (s *Server) endReview(v *review) {
+	if v.end() {
+		s.observeWait(v.batch)
 		s.desk.Lock()
-		s.desk.Done(&b.Batch)
-		s.desk.Unlock()
+		defer s.desk.Unlock()
+		s.desk.Done(&v.Batch)
 	}
 }
 

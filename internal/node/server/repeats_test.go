@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -32,9 +32,10 @@ import (
 func serverOf(stored *ledger.Ledger) *Server {
 	s := &Server{
 		Config: Config{Pipeline: &pipeline.Pipeline{Config: pipeline.Config{Ledger: stored}}, Metrics: NewMetrics(prometheus.NewRegistry())},
-		lanes:  newLanes(1), repeats: repeats{lines: map[admission.Line][]*batch{}},
+		lanes:  newLanes(1), repeats: repeats{lines: map[reviewLine][]*review{}},
 	}
 	s.desk.start(s.Pipeline)
+	s.answering = answering{idle: []*answerer{{Server: s}}, start: func() { s.workers.Go(s.answerWrites) }}
 	return s
 }
 
@@ -86,24 +87,42 @@ type caller struct {
 	quit context.CancelFunc
 }
 
-func (a *slowArchive) connect() caller {
+func (a *slowArchive) connect() caller { return connect(a.t, a.Server) }
+
+func connect(t *testing.T, s *Server) caller {
 	near, far := net.Pipe()
-	ctx, quit := context.WithCancel(a.t.Context())
-	c := caller{&session{Server: a.Server, ctx: ctx, conn: &hub.Conn{Conn: transport.NewConn(near, protocol.MaxCallSize)}}, transport.NewConn(far, protocol.MaxReplySize), quit}
-	a.t.Cleanup(func() { _, _ = c.conn.Close(), c.far.Close() })
+	ctx, quit := context.WithCancel(t.Context())
+	c := caller{&session{Server: s, ctx: ctx, conn: &hub.Conn{Conn: transport.NewConn(near, protocol.MaxCallSize)}}, transport.NewConn(far, protocol.MaxReplySize), quit}
+	t.Cleanup(func() { _, _ = c.conn.Close(), c.far.Close() })
 	return c
 }
 
 // repeat finishes a request whose writes have each met an entry in another old bundle.
 func (a *slowArchive) repeat(c caller, line string, writes int, mayBeSaved bool) {
-	b, request := &batch{session: c.session, calls: []writeCall{{number: 1, writes: writes}}}, entry.Request{Member: "bank1"}
-	b.Line, b.Owner, b.Writes, b.MayBeSaved = line, b, writes, mayBeSaved
-	for i := range writes {
-		request.Bodies = append(request.Bodies, repeated)
-		b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: i, Why: intake.Earlier, Position: a.next})
-		a.next += 1 << ledger.Tiny().BundleHeight
+	a.finish(c, line, mayBeSaved, strings.Repeat("o", writes))
+}
+
+// finish finishes a batch of requests, which are numbered from 1. Each has a letter for each write: s is saved, r repeats a
+// recent entry, and o one in an old bundle that has not been read.
+func (a *slowArchive) finish(c caller, line string, mayBeSaved bool, requests ...string) {
+	b, size := &batch{session: c.session}, a.Pipeline.Ledger.Size()
+	b.Line, b.Owner, b.MayBeSaved, b.Verdict.Before = line, b, mayBeSaved, size
+	for i, writes := range requests {
+		request := entry.Request{Member: "bank1"}
+		for _, write := range writes {
+			switch write {
+			case 's':
+				b.Verdict.Before--
+			case 'r':
+				b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: b.Writes, Why: intake.Earlier, Position: size - 1})
+			case 'o':
+				b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: b.Writes, Why: intake.Earlier, Position: a.next})
+				a.next += 1 << ledger.Tiny().BundleHeight
+			}
+			request.Bodies, b.Writes = append(request.Bodies, repeated), b.Writes+1
+		}
+		b.calls, b.Requests = append(b.calls, writeCall{uint64(i + 1), len(writes)}), append(b.Requests, request.Append(nil))
 	}
-	b.Requests = [][]byte{request.Append(nil)}
 	a.desk.Lock()
 	defer a.desk.Unlock()
 	if !a.desk.Accept(0, &b.Batch) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -10,9 +9,30 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// needsReview tells whether a batch's answer reads rows or old entries. Those may wait for the disk, which must not hold up other replies.
-func (b *batch) needsReview() bool {
-	return slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Final() })
+// carryOut reviews claims for as long as their replies wait for that.
+func (a *answerer) carryOut(v *review) {
+	if _, err := a.open(v.batch); err != nil {
+		return // it has opened before
+	}
+	defer a.releaseView()
+	for _, r := range v.replies {
+		claims := r.claims[v.depth] // only this review changes those
+		if claims == nil {
+			continue
+		}
+		var request entry.Request
+		_ = request.Parse(v.Requests[r.index]) // it has parsed before
+		if r.misSigned {
+			v.conclude(r, a.reviewSignature(v.batch, &request, claims[0]))
+			continue
+		}
+		for _, claim := range claims {
+			if write := claim.Write - r.place; v.awaited(r) {
+				v.improve(r, write, a.judgeFinal(v, &request, write, claim))
+			}
+		}
+		v.conclude(r, nil)
+	}
 }
 
 // review is intake's, against the state with which the batch was finished. That is the closest to what the leader judged.
@@ -24,7 +44,6 @@ func (a *answerer) review(b *batch, request *entry.Request, index int, claim int
 		}
 		a.own = a.view.DryRun()
 	}
-	b.TakesLater = b.session.hello.Load() != nil
 	e := b.Review(a.own, request, index, claim)
 	if e.Why == intake.Disputed {
 		a.Metrics.disputed.Inc()
@@ -32,8 +51,7 @@ func (a *answerer) review(b *batch, request *entry.Request, index int, claim int
 	return e
 }
 
-// endReview must follow each batch.
-func (a *answerer) endReview() {
+func (a *answerer) releaseView() {
 	if a.own != nil {
 		a.view.Release()
 		a.own = nil
@@ -41,10 +59,8 @@ func (a *answerer) endReview() {
 }
 
 // reviewSignature answers a request that the leader calls wrongly signed.
-func (a *answerer) reviewSignature(b *batch, index int, claim intake.Exception) *protocol.Failure {
-	var request entry.Request
-	_ = request.Parse(b.Requests[index]) // it has parsed before
-	if e := a.review(b, &request, 0, claim); e.Why == intake.Invalid {
+func (a *answerer) reviewSignature(b *batch, request *entry.Request, claim intake.Exception) *protocol.Failure {
+	if e := a.review(b, request, 0, claim); e.Why == intake.Invalid {
 		return protocol.Failf(protocol.CodeInvalid, "%s", e.Reason)
 	}
 	return protocol.Failf(protocol.CodeUnknown, "%s", a.disputes())
@@ -55,22 +71,22 @@ func (a *answerer) disputes() string {
 }
 
 // judgeFinal answers a write that the leader has ended for good, unless its line has had its share.
-func (a *answerer) judgeFinal(b *batch, request *entry.Request, index int, claim intake.Exception) protocol.Result {
-	if time.Now().Before(b.readUntil) && a.hasEarlier(b, claim) {
-		if turn, err := a.lanes.repeats.take(b.session.ctx, b.Line, b.readUntil); err == nil {
+func (a *answerer) judgeFinal(v *review, request *entry.Request, index int, claim intake.Exception) protocol.Result {
+	if time.Now().Before(v.until) && a.hasEarlier(v, claim) {
+		if turn, err := a.lanes.reviews[v.depth].take(v.session.ctx, v.Line, v.until); err == nil {
 			defer turn.end()
-			return a.checkFinal(b, request, index, claim)
+			return a.checkFinal(v.batch, request, index, claim)
 		}
 	}
-	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleRepeatWaits, Reason: errBusy.Reason}
+	return unreviewed
 }
 
-// bucketWait is how long a batch waits for earlier entries that are in a bucket. Its other writes wait as long.
+// bucketWait is how long a review waits for earlier entries that are in a bucket.
 const bucketWait = 200 * time.Millisecond
 
 // hasEarlier tells whether the entry that a write has met is at hand. If it comes too late, it serves the write's next copy.
-func (a *answerer) hasEarlier(b *batch, claim intake.Exception) bool {
-	return claim.Why != intake.Earlier || a.Pipeline.Ledger.Prefetch(claim.Position, time.Until(b.readUntil)-turnWait+bucketWait)
+func (a *answerer) hasEarlier(v *review, claim intake.Exception) bool {
+	return claim.Why != intake.Earlier || a.Pipeline.Ledger.Prefetch(claim.Position, time.Until(v.until)-turnWait+bucketWait)
 }
 
 func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim intake.Exception) (result protocol.Result) {

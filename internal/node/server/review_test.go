@@ -4,7 +4,6 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/hub"
@@ -23,10 +22,12 @@ func (l *testLeader) told(request *entry.Request, claim intake.Exception) string
 	defer c.conn.Close()
 	defer c.far.Close()
 	certificate := l.Pipeline.Ledger.Certificate()
-	b := &batch{session: c.session, calls: []writeCall{{number: 1, writes: 1}}, readUntil: time.Now().Add(time.Hour)}
+	b := &batch{session: c.session, calls: []writeCall{{number: 1, writes: 1}}}
 	b.Requests, b.committed = [][]byte{request.Append(nil)}, &pipeline.Committed{Size: certificate.Size, Certificate: certificate}
 	b.Verdict = intake.Verdict{Fate: intake.Judged, Before: certificate.Size, Exceptions: []intake.Exception{claim}}
-	(&answerer{Server: l.Server}).answer(b)
+	a := &answerer{Server: l.Server}
+	a.answer(b)
+	a.carryOut(b.held.begin()[0])
 	code, results := c.answer()
 	if code != 0 {
 		return code.String()

@@ -68,7 +68,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	threads := runtime.GOMAXPROCS(0)
 	s := &Server{
 		Config: config, stopped: ctx.Done(),
-		repeats: repeats{lines: map[admission.Line][]*batch{}},
+		repeats: repeats{lines: map[reviewLine][]*review{}},
 		orders:  make(chan intake.DueExcerpt, maxOrders),
 		lanes:   newLanes(threads),
 		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},

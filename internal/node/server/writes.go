@@ -37,8 +37,7 @@ type batch struct {
 	committed  *pipeline.Committed // as of which its verdict holds
 	next       *batch              // that is answered with it
 	corks      bool                // its answerer has corked the connection
-	readUntil  time.Time           // after which no earlier entry is read for it
-	late       bool                // that had passed before its answer began
+	held       *heldReplies        // that wait for reviews, or nil
 
 	// Room for the usual case.
 	oneCall    [1]writeCall
