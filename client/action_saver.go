@@ -17,6 +17,7 @@ type actionSaver struct {
 	ledger   actionLedger
 	timeline timelineReader
 	profile  *Profile
+	disk     profileDisk
 	// beforeFiling, if set, may keep an event from being filed as an instruction.
 	beforeFiling func(context.Context, trade.Event) error
 }
@@ -37,7 +38,7 @@ type actionLedger interface {
 }
 
 func (*wholeCall) actions(c *Client) actionSaver {
-	return actionSaver{ledger: c, timeline: c.timeline(), profile: c.profile}
+	return actionSaver{ledger: c, timeline: c.timeline(), profile: c.profile, disk: c.disk}
 }
 
 func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {

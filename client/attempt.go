@@ -64,22 +64,23 @@ func (a *Action) LacksVersion() bool {
 }
 
 // agreeOn returns the version that the first of an action's repeats has read, given the one that this has.
-func (a *Action) agreeOn(present uint64) (uint64, error) {
-	if a.memory == nil {
+func (s actionSaver) agreeOn(ctx context.Context, a *Action, present uint64) (uint64, error) {
+	memory := a.memory
+	if memory == nil {
 		return present, nil
 	}
-	first, err := a.memory(present)
-	if err != nil {
+	first, err := onDisk(ctx, s.disk, func() (uint64, error) { return memory(present) })
+	if err != nil && !hasRule(err, ruleProfile) {
 		return 0, errorf(WrongCall, "no-memory", "nothing was sent, since the attempt's version cannot be kept in the profile (%v); name the version that the document is at", err)
 	}
-	return first, nil
+	return first, err
 }
 
 // buildOn fixes the version of an event, given its document's. Nothing can be filled in for a version that is
 // still to come: the ledger might reach it while the write travels, and save what an older one had said.
-func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) (err error) {
+func (s actionSaver) buildOn(ctx context.Context, a *Action, e *trade.Event, h *trade.History, position uint64) (err error) {
 	if !a.HasVersion {
-		if e.Version, err = a.agreeOn(h.Version); err != nil {
+		if e.Version, err = s.agreeOn(ctx, a, h.Version); err != nil {
 			return err
 		}
 		a.Version, a.HasVersion = e.Version, true

@@ -76,7 +76,7 @@ func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Even
 	if err != nil {
 		return unread(a, err)
 	}
-	if err = buildOn(a, e, &bill.History, bill.Position); err == nil && mayStrand {
+	if err = s.buildOn(ctx, a, e, &bill.History, bill.Position); err == nil && mayStrand {
 		err = s.checkTitlePasses(e, bill)
 	}
 	if err != nil || !lacksParty {

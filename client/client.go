@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
@@ -104,6 +105,8 @@ type Client struct {
 	gets       gets
 	boxes      sync.Pool // of remindedBox
 	session    session.Session
+	disk       profileDisk
+	tended     chan struct{} // closed when tendProfile has ended; nil if there is no folder
 	life       context.Context
 	end        context.CancelFunc
 	background sync.WaitGroup
@@ -113,11 +116,12 @@ type Client struct {
 // Open loads the profile in dir and starts to connect. It does not wait for the network. If the key that it
 // connects with cannot sign, the error is NotNow, with RuleCannotSign.
 func Open(dir string, options Options) (*Client, error) {
-	profile, err := loadProfile(dir, options)
+	disk := newProfileDisk(context.Background(), dir, options)
+	profile, err := onDisk(disk.life, disk, func() (*Profile, error) { return loadProfile(dir, options) })
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := governance.ReadGenesis(profile.path(GenesisFile))
+	genesis, err := onDisk(disk.life, disk, func() (*governance.Genesis, error) { return governance.ReadGenesis(profile.path(GenesisFile)) })
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +145,8 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 		return nil, err
 	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.disk = newProfileDisk(c.life, profile.Dir, options)
 	if options.Governing {
 		c.credential = profile.GovernanceKey
 	}
@@ -153,7 +159,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if err := c.tryCredential(); err != nil {
 		return nil, err
 	}
-	trust, err := installed.Trust(profile.Dir, genesis)
+	trust, err := onDisk(c.life, c.disk, func() (*receipt.Trust, error) { return installed.Trust(profile.Dir, genesis) })
 	if err != nil {
 		return nil, err
 	}
@@ -162,16 +168,20 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 			return nil, errors.New("the recovery order is of another ledger")
 		}
 	}
+	cache, err := onDisk(c.life, c.disk, func() ([]byte, error) { return profile.readCache(), nil })
+	if err != nil {
+		return nil, err
+	}
 	c.order.Store(trust)
 	if err := errors.Join(c.openVerifier(trust), c.openSession(trust)); err != nil {
 		return nil, err
 	}
-	c.life, c.end = context.WithCancel(context.Background())
 	c.writer.start(c)
-	c.network.start(c)
+	c.network.start(c, cache)
 	c.background.Go(c.keepTime)
 	if profile.Dir != "" {
-		go c.followOrders()
+		c.tended = make(chan struct{})
+		go c.tendProfile()
 	}
 	return c, nil
 }
@@ -184,7 +194,11 @@ func (c *Client) Close() (err error) {
 		c.writer.stop()
 		c.network.stop()
 		c.background.Wait()
+		if c.tended != nil {
+			c.background.Go(func() { door.Wait(c.tended) })
+		}
 		err = c.session.Close()
+		c.background.Wait()
 	})
 	return err
 }

@@ -55,7 +55,7 @@ func (s actionSaver) fillCreditEvent(ctx context.Context, a *Action, e *trade.Ev
 	if err != nil {
 		return unread(a, err)
 	}
-	if err := buildOn(a, e, &credit.History, credit.Position); err != nil || !needsTerms {
+	if err := s.buildOn(ctx, a, e, &credit.History, credit.Position); err != nil || !needsTerms {
 		return err
 	}
 	return s.fillAmendment(ctx, a.Amount, e, credit)

@@ -49,7 +49,7 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 		return c.Pin(query), nil
 	} else if feed == own {
 		query.pin = newPin(era)
-		_, err := c.judgePlace(query, c.Order())
+		_, err := c.judgePlace(c.life, query, c.Order())
 		return query, err
 	}
 	what := "ledger"

@@ -42,7 +42,7 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 	if query.pin == nil || *query.pin.Load() == era(order) {
 		return nil
 	}
-	unproved, err := c.judgePlace(query, order)
+	unproved, err := c.judgePlace(ctx, query, order)
 	if err == nil && unproved.Size > 0 {
 		err = c.checkNoFork(ctx, query, unproved)
 	}
@@ -54,19 +54,25 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 
 // judgePlace refuses a pinned query that the orders do not show to stand. It asks no node. It returns the checkpoint under
 // which the reader read, if the orders cannot tell on which side of a fork that lies.
-func (c *Client) judgePlace(query Query, order *receipt.Trust) (unproved merkle.Prefix, err error) {
+func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Trust) (unproved merkle.Prefix, err error) {
 	present, pinned := installed.EraOf(order), *query.pin.Load()
 	if pinned == present.Name() {
 		return unproved, nil
 	}
 	then, follows := present.Back(pinned)
 	if !follows {
-		if then, err = installed.Replaced(c.profile.Dir, c.genesis, pinned); err != nil {
+		then, err = onDisk(ctx, c.disk, func() (installed.Era, error) { return installed.Replaced(c.profile.Dir, c.genesis, pinned) })
+		if hasRule(err, ruleProfile) {
+			return unproved, err
+		} else if err != nil {
 			return unproved, errorf(Refused, RuleCursor, "the cursor is from after a recovery whose order this profile lacks (%v). If that order is the newest, install it with "+
 				"'tidewater recover install'. If the installed order has replaced it, what was read since is void, and a profile that has had both orders says from where", err)
 		}
 	}
-	seen := c.seen(pinned)
+	seen, err := c.seen(ctx, pinned)
+	if err != nil {
+		return unproved, err
+	}
 	switch standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen}); {
 	case standing == receipt.Stands:
 		if follows && query.From > 1 && query.From <= seen.Size && seen.Size < present[len(then)].Base.Certified() {

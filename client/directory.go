@@ -121,19 +121,14 @@ func (w *network) learn(call protocol.DirectoryCall, body []byte) (more bool, er
 	if root, err := entry.ParseRoot(reply.Root.Entry); err == nil {
 		w.noteCertified(root.Time)
 	}
-	position := reply.Root.Position
-	w.caching.Lock()
-	defer w.caching.Unlock()
 	w.mu.Lock()
-	newer := position > w.listedAt
-	differs := newer && directory.Hash() != w.hash
-	if newer {
-		w.list(directory, position)
+	defer w.mu.Unlock()
+	if reply.Root.Position > w.listedAt {
+		if directory.Hash() != w.hash && !w.client.options.Ephemeral {
+			w.unstored.Store(true)
+		}
+		w.list(directory, reply.Root.Position)
 		w.proof = reply
-	}
-	w.mu.Unlock()
-	if differs && !w.client.options.Ephemeral {
-		_ = w.writeCache(w.client.profile) // a read-only profile still works, from older addresses
 	}
 	return false, nil
 }
@@ -154,26 +149,40 @@ func (w *network) verify(reply *protocol.DirectoryReply) (*governance.Directory,
 	return reply.Listed()
 }
 
-// writeCache stores the newest directory in a profile, with the whole lineage. It needs w.caching.
+// writeCache stores the newest directory in a profile, with the whole lineage.
 func (w *network) writeCache(p *Profile) error {
-	if w.proof == nil {
+	w.mu.Lock()
+	proof := w.proof
+	w.mu.Unlock()
+	if proof == nil {
 		return nil
 	}
-	whole := *w.proof
+	whole := *proof
 	whole.Links = w.links()
 	return files.Replace(p.path(cacheFile), protocol.JSON(&whole), 0o644)
 }
 
-// loadCache returns the profile's directory or, if it has no valid one, that of the genesis or the recovery order.
-func (w *network) loadCache() (*governance.Directory, uint64) {
+// storeDirectory brings the profile's directory up to date.
+func (w *network) storeDirectory() {
+	if w.unstored.Swap(false) {
+		_ = w.writeCache(w.client.profile) // a read-only profile still works, from older addresses
+	}
+}
+
+func (p *Profile) readCache() (body []byte) {
+	if p.Dir != "" {
+		body, _ = os.ReadFile(p.path(cacheFile)) // a missing file does not parse
+	}
+	return body
+}
+
+// loadCache returns the directory in a profile's file or, if that is not valid, that of the genesis or the recovery order.
+func (w *network) loadCache(body []byte) (*governance.Directory, uint64) {
 	trust := w.client.verifier.Trust()
-	if profile := w.client.profile; profile.Dir != "" {
-		body, _ := os.ReadFile(profile.path(cacheFile)) // a missing file does not parse
-		if reply, err := w.extend(body); err == nil {
-			if directory, err := w.verify(reply); err == nil && reply.Root.Position > installed.Position(trust) {
-				w.proof = reply
-				return directory, reply.Root.Position
-			}
+	if reply, err := w.extend(body); err == nil {
+		if directory, err := w.verify(reply); err == nil && reply.Root.Position > installed.Position(trust) {
+			w.proof = reply
+			return directory, reply.Root.Position
 		}
 	}
 	return installed.Directory(trust, w.client.genesis), installed.Position(trust)

@@ -25,7 +25,8 @@ func (c *Client) replaceLostCredential() {
 		return
 	}
 	var err error
-	if c.credential, err = readKey(c.profile.path(pendingKeyFile)); err != nil || tryKey(c.credential) != nil {
+	c.credential, err = onDisk(c.life, c.disk, func() (sig.Signer, error) { return readKey(c.profile.path(pendingKeyFile)) })
+	if err != nil || tryKey(c.credential) != nil {
 		c.credential = sig.GenerateKey() // The rotation makes or replaces that key, or says why it cannot.
 	}
 }
@@ -33,7 +34,7 @@ func (c *Client) replaceLostCredential() {
 // mending runs steps of a rotation as one call. A revoked key signs well, so only the nodes' answer shows that its
 // profile is stranded. The steps then run again, in a client that does without that key.
 func mending[T any](ctx context.Context, c *Client, steps func(context.Context, keyChanger) (T, error)) (T, error) {
-	return asOneCall(ctx, func(ctx context.Context, call *wholeCall) (T, error) {
+	return changingKeys(ctx, c, func(ctx context.Context, call *wholeCall) (T, error) {
 		result, err := steps(ctx, call.keys(c))
 		if !hasRule(err, RuleForbidden) || !c.options.mendsOffline() || c.options.Governing || c.stranded != nil {
 			return result, err

@@ -33,9 +33,3 @@ func (c *Client) TakeUp(trust *receipt.Trust) { c.takeUp(trust) }
 func OpenProposal(action governance.Action, roster *governance.Roster) *Proposal {
 	return explainProposal(&governance.Proposal{Motion: governance.Motion{Action: action}, State: governance.Open}, roster)
 }
-
-// HoldCache holds what a write of the directory to the profile holds, as one does on a disk that hangs.
-func (c *Client) HoldCache() (release func()) {
-	c.network.caching.Lock()
-	return c.network.caching.Unlock
-}

@@ -62,10 +62,15 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error)
 	if c.stranded != nil {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v: mend this profile with 'tidewater member key rotate' first", c.stranded)
 	}
-	change, err := asOneCall(ctx, func(ctx context.Context, call *wholeCall) (KeyChanged, error) {
+	change, err := changingKeys(ctx, c, func(ctx context.Context, call *wholeCall) (KeyChanged, error) {
 		return call.keys(c).addProfile(ctx, dir)
 	})
 	return change, checkReceipt(change.Saved, err)
+}
+
+// changingKeys is asOneCall for steps that need the profile's disk.
+func changingKeys[T any](ctx context.Context, c *Client, steps func(context.Context, *wholeCall) (T, error)) (T, error) {
+	return changeOnDisk(ctx, c.disk, func(ctx context.Context) (T, error) { return asOneCall(ctx, steps) })
 }
 
 // keyChanger adds and replaces writer keys, on the ledger and in the profile's folder together.
@@ -95,8 +100,6 @@ func (*wholeCall) keys(c *Client) keyChanger {
 
 // shareNodes gives a new profile this one's recovery order and list of nodes.
 func (c *Client) shareNodes(with *Profile) error {
-	c.network.caching.Lock()
-	defer c.network.caching.Unlock()
 	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), c.network.writeCache(with))
 }
 

@@ -121,7 +121,7 @@ func (s actionSaver) actOnInstruction(ctx context.Context, a *Action, done *Done
 	if in.State == trade.InstructionApproved && e.Op == trade.OpApprove {
 		base.Version-- // so that a repeat finds the first receipt
 	}
-	if err := buildOn(a, e, &base, in.Position); err != nil {
+	if err := s.buildOn(ctx, a, e, &base, in.Position); err != nil {
 		return err
 	}
 	switch e.Op {

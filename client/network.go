@@ -28,6 +28,7 @@ type network struct {
 	mu                sync.Mutex
 	nodes             map[string]*node
 	directory         *governance.Directory
+	proof             *protocol.DirectoryReply // of the directory, unless that is the genesis's
 	hash              merkle.Hash
 	listedAt          uint64 // the position of the root entry that vouched for the directory
 	certifiedClock    int64  // like node.clock, by the root entries that have vouched for directories
@@ -42,15 +43,13 @@ type network struct {
 
 	retake    retake
 	following chan struct{} // full while a directory that a node has named is being fetched
-
-	caching sync.Mutex               // orders writes to the profile's copy of the directory
-	proof   *protocol.DirectoryReply // of the directory, unless that is the genesis's; under caching
+	unstored  atomic.Bool   // the profile lacks the directory
 }
 
-func (w *network) start(c *Client) {
+func (w *network) start(c *Client, cache []byte) {
 	w.client, w.nodes, w.following = c, map[string]*node{}, make(chan struct{}, 1)
 	w.changed.Store(new(make(chan struct{})))
-	directory, position := w.loadCache()
+	directory, position := w.loadCache(cache)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.list(directory, position)

@@ -15,6 +15,10 @@ import (
 // AdoptKeys records the numbers that a vote has given the keys of a new profile, and returns the profile as it
 // then is. It is safe to repeat. Afterwards the profile must be opened again.
 func (c *Client) AdoptKeys(ctx context.Context) (*Profile, error) {
+	return changeOnDisk(ctx, c.disk, c.adoptKeys)
+}
+
+func (c *Client) adoptKeys(ctx context.Context) (*Profile, error) {
 	roster, err := c.Roster(ctx, Read{})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"os"
 	"time"
 
@@ -13,11 +12,8 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
-// orderPoll is how often an open client looks whether a recovery order has been installed in its profile, and stores the checkpoint that it has seen.
+// orderPoll is how often an open client looks whether a recovery order has been installed in its profile, and stores what it has learnt.
 const orderPoll = 250 * time.Millisecond
-
-// seenPatience is how long Close waits for that checkpoint to be stored.
-const seenPatience = time.Second
 
 // Recovery is what a client tells when it has taken up a recovery order.
 type Recovery struct {
@@ -65,14 +61,16 @@ func StoredSession(p *Profile, trust *receipt.Trust) (uint64, error) {
 // Order returns what the client believes without a proof: the genesis, and the recovery order if one is installed.
 func (c *Client) Order() *receipt.Trust { return c.order.Load() }
 
-// followOrders takes up each recovery order that is installed in the profile while the client is open, and keeps the
-// profile's checkpoint up to date. It is no part of the client's background, since a disk that hangs must not hold up Close.
-func (c *Client) followOrders() {
+// tendProfile takes up each recovery order that is installed in the profile while the client is open, and keeps the
+// profile's directory and checkpoint up to date. It is no part of the client's background, since a disk that hangs must not hold up Close.
+func (c *Client) tendProfile() {
 	var last os.FileInfo
 	var seen merkle.Prefix
-	defer c.holdUpClose(seenPatience)()
+	defer close(c.tended)
 	defer func() { c.storeSeen(seen) }()
+	defer c.network.storeDirectory()
 	for c.sleep(orderPoll, nil) {
+		c.network.storeDirectory()
 		seen = c.storeSeen(seen)
 		file, err := os.Stat(c.profile.path(installed.File))
 		if err != nil || last != nil && os.SameFile(last, file) {
@@ -89,21 +87,6 @@ func (c *Client) followOrders() {
 	}
 }
 
-// holdUpClose makes Close wait until the result is called, but no longer than patience.
-func (c *Client) holdUpClose(patience time.Duration) (release func()) {
-	released := make(chan struct{})
-	if c.network.enter() {
-		context.AfterFunc(c.life, func() {
-			defer c.background.Done()
-			select {
-			case <-released:
-			case <-time.After(patience):
-			}
-		})
-	}
-	return func() { close(released) }
-}
-
 // takeUp leaves every node first, so that no answer of the old ones can enter the new session. Calls begin anew when Order changes,
 // so the session has gone back by then.
 func (c *Client) takeUp(trust *receipt.Trust) {
@@ -115,7 +98,8 @@ func (c *Client) takeUp(trust *receipt.Trust) {
 	c.order.Store(trust)
 	c.network.relist(installed.Directory(trust, c.genesis), told.Position)
 	if c.options.Recovered != nil {
-		standing, _ := installed.EraOf(trust).Judge(installed.Place{Era: before, Size: size, Seen: c.seen(before.Name())})
+		seen, _ := c.seen(c.life, before.Name()) // with less of it, the session is in doubt at worst
+		standing, _ := installed.EraOf(trust).Judge(installed.Place{Era: before, Size: size, Seen: seen})
 		told.note(standing)
 		c.options.Recovered(told)
 	}
@@ -143,8 +127,6 @@ func (c *Client) minSize() uint64 {
 
 // relist is list for a directory that no root entry proves, and that may be of an earlier position than the last.
 func (w *network) relist(directory *governance.Directory, position uint64) {
-	w.caching.Lock()
-	defer w.caching.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.proof, w.certifiedClock = nil, 0

@@ -42,7 +42,7 @@ func (s actionSaver) pickIssueVersion(ctx context.Context, a *Action, e *trade.E
 	if err != nil {
 		return 0, unread(a, err)
 	}
-	switch first, err := a.agreeOn(version); {
+	switch first, err := s.agreeOn(ctx, a, version); {
 	case err != nil:
 		return 0, err
 	case first != noVersion:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,13 +35,13 @@ func StoredCheckpoint(p *Profile, trust *receipt.Trust) merkle.Prefix {
 	return p.storedSeen(era(trust))
 }
 
-// seen returns the largest checkpoint of an era that the client or its profile has verified.
-func (c *Client) seen(era string) merkle.Prefix {
-	own, stored := c.verifier.LargestOf(era), c.profile.storedSeen(era)
-	if stored.Size > own.Size {
-		return stored
+// seen returns the largest checkpoint of an era that the client or its profile has verified. With an error, it is the client's own.
+func (c *Client) seen(ctx context.Context, era string) (merkle.Prefix, error) {
+	stored, err := onDisk(ctx, c.disk, func() (merkle.Prefix, error) { return c.profile.storedSeen(era), nil })
+	if own := c.verifier.LargestOf(era); own.Size >= stored.Size {
+		return own, err
 	}
-	return own
+	return stored, nil
 }
 
 // storeSeen brings the profile's file up to date. It takes and returns the checkpoint that it dealt with last.

@@ -108,10 +108,20 @@ func (f *flight) carryOut(r ruling) {
 		order := c.Order()
 		c.background.Go(func() { f.confirm(unchecked, order) })
 	}
+	stored := seen
 	if crowded {
-		c.session.Store(certified) // which covers the replies that follow, so that they need not wait for the profile
+		stored = max(seen, certified) // which covers the replies that follow, so that they need not wait for the profile
 	}
-	c.session.Observe(seen)
+	sighting := c.session.Sight(seen, stored)
+	if sighting.NeedsDisk() { // This may be a link's read loop, and the replies behind this one must share its visit.
+		waiting := slices.Clone(outcomes)
+		c.background.Go(func() {
+			sighting.Keep()
+			deliver(waiting)
+		})
+		return
+	}
+	sighting.Keep()
 	deliver(outcomes)
 }
 

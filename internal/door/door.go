@@ -51,12 +51,8 @@ func (d *Door[W]) Await(add func(*W)) error {
 	if hung {
 		return ErrHangs
 	}
-	for range Patience / Step {
-		select {
-		case <-v.done:
-			return v.err
-		case <-time.After(Step):
-		}
+	if Wait(v.done) {
+		return v.err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -64,6 +60,18 @@ func (d *Door[W]) Await(add func(*W)) error {
 		d.present.hung = true
 	}
 	return ErrHangs
+}
+
+// Wait tells whether done is closed within Patience.
+func Wait(done <-chan struct{}) bool {
+	for range Patience / Step {
+		select {
+		case <-done:
+			return true
+		case <-time.After(Step):
+		}
+	}
+	return false
 }
 
 // Hangs tells whether a caller has given up on the visit that is under way.

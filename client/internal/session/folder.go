@@ -20,36 +20,52 @@ type folder struct {
 	path    string
 	door    *door.Door[errand]
 	largest atomic.Uint64 // at the last visit
+	opened  atomic.Bool   // it has been read
 	used    atomic.Bool   // this program has tried to make its mark
 	inDoubt atomic.Bool   // a program may have shown a larger size than the folder had at its opening
 
-	// After the opening only visits use these.
+	// Only visits use these.
 	marks     marks
 	abandoned string // the mark that has raised the doubt
 }
 
 // errand is the work of one visit to the folder.
 type errand struct {
+	open     bool
 	size     uint64 // to add
 	regained bool   // the size is no less than any that was shown before the opening
 	leave    bool   // the program is done with the folder
 }
 
-// openFolder returns a usable folder even with an error.
-func openFolder(path string) (*folder, error) {
+// newFolder returns a folder that is in doubt until it has been read.
+func newFolder(path string) *folder {
 	f := &folder{path: path, marks: marks{dir: path}}
 	f.door = door.New(f.visit)
-	names, sizes, err := list(path)
+	f.inDoubt.Store(true)
+	return f
+}
+
+// open must be the first errand, and so has its visit to itself. The folder is usable even after an error.
+func (f *folder) open() error {
+	if err := f.door.Await(func(e *errand) { e.open = true }); !errors.Is(err, door.ErrHangs) {
+		return err
+	}
+	return nil
+}
+
+func (f *folder) read() error {
+	names, sizes, err := list(f.path)
 	f.largest.Store(slices.Max(sizes))
 	f.abandoned = f.marks.abandoned(names)
 	f.inDoubt.Store(f.abandoned != "" || err != nil)
-	return f, err
+	f.opened.Store(true)
+	return err
 }
 
 // await returns after a visit that began after the call, and did the errand.
 func (f *folder) await(e errand) error {
 	err := f.door.Await(func(all *errand) {
-		*all = errand{max(all.size, e.size), all.regained || e.regained, all.leave || e.leave}
+		*all = errand{size: max(all.size, e.size), regained: all.regained || e.regained, leave: all.leave || e.leave}
 	})
 	if err != nil {
 		return fmt.Errorf("storing the session: %w", err)
@@ -59,6 +75,9 @@ func (f *folder) await(e errand) error {
 
 // visit adds a size if it is new, and removes all but the largest.
 func (f *folder) visit(e errand) (err error) {
+	if e.open {
+		return f.read()
+	}
 	last := f.largest.Load()
 	if e.size > last && os.Rename(f.name(last), f.name(e.size)) != nil {
 		err = errors.Join(files.MakeDir(f.path), os.WriteFile(f.name(e.size), nil, 0o600))

@@ -4,7 +4,9 @@ package session
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/client/internal/rising"
@@ -19,6 +21,7 @@ type Session struct {
 	off    bool
 	seen   rising.Size
 	folder atomic.Pointer[folder] // nil if nothing is stored
+	moving sync.Mutex             // makes a change of both one step; never held across a visit
 }
 
 // TurnOff makes the session take any answer. Call it before any other method.
@@ -35,11 +38,20 @@ func Stored(path string) (uint64, error) {
 
 // KeepIn goes on from the session in a folder, which need not exist, and stores the session there from now on.
 func (s *Session) KeepIn(path string) error {
-	folder, err := openFolder(path)
-	if old := s.folder.Swap(folder); old != nil {
+	return s.move(path, math.MaxUint64)
+}
+
+// move takes the session back to at most a size, and on from there in a folder.
+func (s *Session) move(path string, most uint64) error {
+	folder := newFolder(path)
+	err := folder.open()
+	s.moving.Lock()
+	s.seen.Store(max(min(s.seen.Load(), most), folder.largest.Load()))
+	old := s.folder.Swap(folder)
+	s.moving.Unlock()
+	if old != nil {
 		_ = old.await(errand{leave: true}) // Nobody reads that folder again.
 	}
-	s.seen.Raise(folder.largest.Load())
 	return err
 }
 
@@ -47,10 +59,10 @@ func (s *Session) KeepIn(path string) error {
 // answer to a linearizable read is then sure not to go back.
 func (s *Session) InDoubt() bool { return s.folder.Load() != nil && s.folder.Load().inDoubt.Load() }
 
-// ObserveNewest is Observe for the answer to a linearizable read. It ends any doubt.
+// ObserveNewest is Observe for the answer to a linearizable read. It ends any doubt, once the folder has been read.
 func (s *Session) ObserveNewest(size uint64) {
 	s.Observe(size)
-	if f := s.folder.Load(); f != nil && f.inDoubt.Load() && f.inDoubt.Swap(false) {
+	if f := s.folder.Load(); f != nil && f.opened.Load() && f.inDoubt.Load() && f.inDoubt.Swap(false) {
 		_ = f.await(errand{size: size, regained: true}) // If it fails, the next program is in doubt too.
 	}
 }
@@ -60,7 +72,7 @@ func (s *Session) ObserveNewest(size uint64) {
 func (s *Session) Restart(path string, baseSize uint64) (seen uint64) {
 	seen = s.MinSize()
 	if s.seen.Store(min(seen, baseSize)); s.folder.Load() != nil {
-		_ = s.KeepIn(path) // Close reports a profile that cannot be written
+		_ = s.move(path, baseSize) // Close reports a profile that cannot be written
 	}
 	return seen
 }
@@ -89,18 +101,39 @@ func Behind(minSize, size uint64) error {
 }
 
 // Observe raises the session to a size, and returns once the folder has it too.
-func (s *Session) Observe(size uint64) {
-	if !s.off {
-		s.Store(size)
-		s.seen.Raise(size)
-	}
+func (s *Session) Observe(size uint64) { s.Sight(size, size).Keep() }
+
+// Sighting is a size that has been seen, and has yet to enter the session.
+type Sighting struct {
+	session      *Session
+	folder       *folder // as it was then
+	seen, stored uint64
 }
 
-// Store sees to it that the profile has at least this certified size. A profile that cannot be written
-// must not cost a saved write its receipt, so only Close reports that.
-func (s *Session) Store(size uint64) {
-	if f := s.folder.Load(); f != nil && (size > f.largest.Load() || size > 0 && !f.used.Load()) {
-		_ = f.await(errand{size: size})
+// Sight is the first half of Observe, and never waits. The profile is to get a certified size, which may be larger than the one seen.
+func (s *Session) Sight(seen, stored uint64) Sighting {
+	return Sighting{s, s.folder.Load(), seen, stored}
+}
+
+// NeedsDisk tells whether Keep may have to wait.
+func (g Sighting) NeedsDisk() bool {
+	return g.folder != nil && (g.stored > g.folder.largest.Load() || g.stored > 0 && !g.folder.used.Load())
+}
+
+// Keep is the second half. A size from before a Restart does not enter the new session.
+func (g Sighting) Keep() {
+	if g.NeedsDisk() {
+		// A profile that cannot be written must not cost a saved write its receipt, so only Close reports that.
+		_ = g.folder.await(errand{size: g.stored})
+	}
+	s := g.session
+	if s.off || g.seen <= s.seen.Load() {
+		return
+	}
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if s.folder.Load() == g.folder {
+		s.seen.Raise(g.seen)
 	}
 }
 
