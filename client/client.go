@@ -99,6 +99,8 @@ type Client struct {
 	strictIn   atomic.Pointer[receipt.Trust] // the order under which version 5 has been seen in force
 	opened     time.Time
 
+	handshakeTurn chan struct{} // full while the credential signs for one; see handshakeKey
+
 	verifier   *verifier.Verifier
 	network    network
 	writer     writer
@@ -146,6 +148,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.handshakeTurn = make(chan struct{}, 1)
 	c.disk = newProfileDisk(c.life, profile.Dir, options)
 	if options.Governing {
 		c.credential = profile.GovernanceKey

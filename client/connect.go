@@ -68,11 +68,12 @@ func (n *node) connect(ctx context.Context, protocol string, wanted func() bool)
 		Attempt: func(ctx context.Context, _ int) (h handshake, err error) {
 			began := c.elapsed()
 			raw, err := c.options.Dial(ctx, n.name, n.address)
-			if err == nil {
-				connected.Store(&raw, nil)
-				h.conn, h.key, err = transport.Secure(ctx, raw, protocol, c.credential)
+			if err != nil {
+				return h, err
 			}
-			h.trip = (c.elapsed() - began) / 2 // TCP and TLS take one each
+			connected.Store(&raw, nil)
+			h, signing, err := c.secure(ctx, raw, protocol)
+			h.trip = (c.elapsed() - began - signing) / 2 // TCP and TLS take one each
 			return h, err
 		},
 		Pause:   n.hedgePause(),

@@ -259,7 +259,7 @@ func (n *node) askGuide(ctx context.Context, guide *node) (h handshake, err erro
 		return h, err
 	}
 	began := n.client.elapsed()
-	h.conn, h.key, err = transport.Secure(ctx, raw, transport.ClientProtocol, n.client.credential)
-	h.trip, h.guide = n.client.elapsed()-began, guide
+	h, signing, err := n.client.secure(ctx, raw, transport.ClientProtocol)
+	h.trip, h.guide = n.client.elapsed()-began-signing, guide
 	return h, err
 }

@@ -31,7 +31,12 @@ func send(run []*outbox.Flight) {
 	var owed clearance
 	for i, next := range run {
 		f, kind := next.Owner.(*flight), protocol.KindWrite
-		if f.unsignable = cmp.Or(f.sign(), f.awaitEarlier()); f.unsignable != nil {
+		if f.signsApart() {
+			f.unsignable = f.signApart()
+		} else {
+			f.unsignable = cmp.Or(f.sign(), f.awaitEarlier())
+		}
+		if f.unsignable != nil {
 			f.unsent.Done()
 			f.unsigned(f.unsignable)
 			continue

@@ -19,8 +19,23 @@ const (
 	slowSignature = 200 * time.Millisecond
 )
 
-// signsOutside tells whether any key of the profile is outside the process.
-func (p *Profile) signsOutside() bool { return isOutside(p.WriterKey) || isOutside(p.GovernanceKey) }
+// signsApart tells whether a flight needs a governance key that is outside the process. Trade must not wait for that device.
+func (f *flight) signsApart() bool {
+	return f.Writes[0].Governing && isOutside(f.writer.client.profile.GovernanceKey)
+}
+
+// signApart is sign for such a flight, which has a goroutine of its own. They go to the key one at a time, and in order.
+func (f *flight) signApart() error {
+	if err := f.awaitEarlier(); err != nil {
+		return err
+	}
+	f.writer.governing <- struct{}{}
+	defer func() { <-f.writer.governing }()
+	if f.writer.client.life.Err() != nil {
+		return errClosed()
+	}
+	return f.sign()
+}
 
 func isOutside(key sig.Signer) bool { return key != nil && !sig.InMemory(key) }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/trade"
 )
@@ -23,7 +25,7 @@ import (
 type device struct {
 	crypto.Signer
 	turn           chan struct{}
-	takes          atomic.Int64
+	takes, asked   atomic.Int64
 	pulled, faulty atomic.Bool
 }
 
@@ -31,6 +33,7 @@ var errPulled = errors.New("the device is not there")
 
 func (d *device) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
 	pulled := d.pulled.Load()
+	d.asked.Add(1)
 	d.turn <- struct{}{}
 	time.Sleep(time.Duration(d.takes.Load()))
 	if <-d.turn; pulled {
@@ -132,6 +135,49 @@ func TestAHungSignerHoldsNoCallerPastItsDeadline(t *testing.T) {
 		if wantCannotSign(t, err, client.Unknown, "has not answered"); time.Since(began) != time.Second {
 			t.Errorf("the call took %v", time.Since(began))
 		}
+	})
+}
+
+func TestAFirstWriteWaitsForFewSignatures(t *testing.T) {
+	for _, takes := range []time.Duration{114 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond} {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakesOf(t, 12)
+			d := &device{Signer: f.Member(f.member).Writer.Std(), turn: make(chan struct{}, 1)}
+			d.takes.Store(int64(takes))
+			c := f.open("", client.Options{WriterKey: d})
+			if save(t, c, record(0)); d.asked.Load() > 8 {
+				t.Errorf("at %v each, it has asked for %d signatures", takes, d.asked.Load())
+			}
+			time.Sleep(30 * time.Second)
+			for _, node := range c.KnownDirectory().Nodes {
+				must(c.NodeStatus(briefly(t), node.Name))
+			}
+		})
+	}
+}
+
+func TestTradeDoesNotWaitForTheGovernanceKey(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.follows = true
+		d := &device{Signer: f.Member(f.member).Writer.Std(), turn: make(chan struct{}, 1)}
+		d.takes.Store(int64(10 * time.Second))
+		d.pulled.Store(true)
+		c := f.open("", client.Options{GovernanceKey: d, Timeout: time.Minute})
+		save(t, c, record(-1))
+		var callers sync.WaitGroup
+		for i := range 40 {
+			callers.Go(func() {
+				_, err := c.Write(t.Context(), governance.ChangeControls(fmt.Sprint("ref", i), governance.ControlChange{}))
+				wantCannotSign(t, err, client.NotNow, "not there")
+			})
+			time.Sleep(300 * time.Millisecond)
+			began := time.Now()
+			if save(t, c, record(i)); time.Since(began) > 10*time.Millisecond {
+				t.Errorf("write %d took %v", i, time.Since(began))
+			}
+		}
+		callers.Wait()
 	})
 }
 

@@ -30,10 +30,11 @@ type writer struct {
 	client    *Client
 	helpers   helpers
 	lobby     lobby
-	outside   bool         // see outsideSigners
-	work      wake.Signal  // a signer may find something to send
-	resumedAt atomic.Int64 // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
-	behind    atomic.Bool  // signers are draining a backlog, as of the last tick
+	outside   bool          // the writer key is; see outsideSigners
+	governing chan struct{} // full while the governance key signs; see signApart
+	work      wake.Signal   // a signer may find something to send
+	resumedAt atomic.Int64  // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
+	behind    atomic.Bool   // signers are draining a backlog, as of the last tick
 
 	mu        sync.Mutex
 	box       *outbox.Outbox
@@ -57,7 +58,7 @@ type writer struct {
 
 func (w *writer) start(c *Client) {
 	w.client, w.work, w.alarm, w.helpers.start = c, wake.New(), time.NewTimer(time.Hour), c.background.Go
-	w.outside = c.profile.signsOutside()
+	w.outside, w.governing = isOutside(c.profile.WriterKey), make(chan struct{}, 1)
 	w.box = outbox.New(outbox.Config{
 		MaxBatch: c.options.MaxBatch, Timeout: c.options.Timeout, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		Landed: func(landed *outbox.Flight) {
@@ -185,7 +186,8 @@ func (w *writer) runSigner() {
 	}
 }
 
-// takeOff appends the flights that are due, until they hold so many writes, and gives each a link. It needs w.mu.
+// takeOff appends the flights that are due, until they hold so many writes, and gives each a link. It starts those that are
+// signed apart instead. It needs w.mu.
 func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []*outbox.Flight {
 	for writes > 0 && !w.stopped && w.box.Due() <= now {
 		l := w.entry.pickToWrite(now)
@@ -194,7 +196,9 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 		}
 		first := len(run)
 		run = w.box.TakeOff(now, outbox.Node{Time: w.entry.requestTime(), Follows: now >= w.followsAt && w.entry.greeted()}, run)
-		for _, next := range run[first:] {
+		launched := run[first:]
+		run = run[:first]
+		for _, next := range launched {
 			f := &flight{Flight: next, writer: w, link: l}
 			if len(f.After) > 0 { // one connection keeps its calls in order
 				f.link = slices.MaxFunc(f.After, func(a, b *outbox.Flight) int { return cmp.Compare(a.Left, b.Left) }).Owner.(*flight).link
@@ -203,6 +207,11 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 			next.Owner, writes = f, writes-len(f.Writes)
 			f.link.load += f.wireBytes()
 			f.link.node.owed.Add(1)
+			if f.signsApart() {
+				w.client.background.Go(func() { send([]*outbox.Flight{next}) })
+			} else {
+				run = append(run, next)
+			}
 		}
 	}
 	return run

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/hsm"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/softhsm"
 )
 
@@ -14,12 +13,8 @@ func TestAPINFileThatEndsInASpace(t *testing.T) {
 	token := softhsm.New(t)
 	token.Setenv()
 	token.URI.Object = "key"
-	known.Bug(t, "space-after-pin-costs-a-try", func() error {
-		token.SetPINFile(softhsm.PIN + " \n")
-		_, err := hsm.GenerateKey(token.URI)
-		if err != nil && strings.Contains(err.Error(), "the PIN is wrong") {
-			return known.Symptom("the token was given the space: %v", err)
-		}
-		return err
-	})
+	token.SetPINFile(softhsm.PIN + " \n")
+	if _, err := hsm.GenerateKey(token.URI); err == nil || !strings.Contains(err.Error(), "white space, so it was not tried") {
+		t.Errorf("the space is not named: %v", err)
+	}
 }

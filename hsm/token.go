@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/hsmwire"
 )
@@ -25,7 +26,8 @@ const (
 
 // token is this process's login to one token.
 type token struct {
-	uri URI
+	uri     URI
+	pinFile *door.Door[*[]byte] // reads into the buffer of its latest caller; under mu, and nil until it is needed
 
 	mu        sync.Mutex
 	program   *hsmwire.Program // nil unless it has logged in
@@ -109,14 +111,32 @@ func (t *token) logIn() (*hsmwire.Program, error) {
 func (t *token) readPIN() (string, error) {
 	pin, source := os.Getenv(PINVariable), "the environment variable "+PINVariable
 	if t.uri.PINFile != "" {
-		text, err := files.ReadAtMost(t.uri.PINFile, maxPINFile)
+		text, err := t.readPINFile()
 		if err != nil {
 			return "", fmt.Errorf("reading its PIN: %w", err)
 		}
 		pin, source = strings.TrimRight(string(entry.FileText(text)), "\r\n"), t.uri.PINFile
+		if pin != strings.TrimSpace(pin) { // Either guess could cost one of the token's few tries.
+			return "", fmt.Errorf("the PIN in %s begins or ends with white space, so it was not tried: remove that or, if it is part of the PIN, use %s in place of pin-source", source, PINVariable)
+		}
 	}
 	if pin == "" {
 		return "", fmt.Errorf("it needs a PIN: put that in %s", source)
 	}
 	return pin, nil
+}
+
+// readPINFile gives up on a disk that hangs.
+func (t *token) readPINFile() ([]byte, error) {
+	if t.pinFile == nil {
+		t.pinFile = door.New(func(text *[]byte) (err error) {
+			*text, err = files.ReadAtMost(t.uri.PINFile, maxPINFile)
+			return err
+		})
+	}
+	var text []byte
+	if err := t.pinFile.Await(func(into **[]byte) { *into = &text }); err != nil {
+		return nil, err
+	}
+	return text, nil
 }

@@ -68,6 +68,10 @@ func explain(code pkcs11.Error) string {
 	case pkcs11.CKR_DEVICE_REMOVED, pkcs11.CKR_TOKEN_NOT_PRESENT, pkcs11.CKR_OBJECT_HANDLE_INVALID, pkcs11.CKR_KEY_HANDLE_INVALID,
 		pkcs11.CKR_SESSION_HANDLE_INVALID, pkcs11.CKR_SESSION_CLOSED:
 		return "it is not present, or has lost the key, so check that it is connected: "
+	case pkcs11.CKR_SESSION_COUNT:
+		return "it has no session free, so end another program that uses it: "
+	case pkcs11.CKR_SESSION_READ_ONLY, pkcs11.CKR_TOKEN_WRITE_PROTECTED:
+		return "it is write-protected or has no read-write session free, so it can make no key; name one that it has with ;object=: "
 	case pkcs11.CKR_USER_NOT_LOGGED_IN:
 		return "its login has ended, or the key wants the PIN at each use (CKA_ALWAYS_AUTHENTICATE), and such a key cannot be used: "
 	case pkcs11.CKR_MECHANISM_INVALID, pkcs11.CKR_CURVE_NOT_SUPPORTED:

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/asn1"
 	"fmt"
 
 	"github.com/miekg/pkcs11"
@@ -56,14 +57,21 @@ func (s *session) public(label string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	point := values[0].Value
-	if len(point) > ed25519.PublicKeySize { // SoftHSM, for one, gives it as an octet string in DER
-		point = bytes.TrimPrefix(point, []byte{0x04, ed25519.PublicKeySize})
-	}
-	if len(point) != ed25519.PublicKeySize {
+	point := barePoint(values[0].Value)
+	if point == nil {
 		return nil, fmt.Errorf("its key %q is not an Ed25519 key", label)
 	}
 	return point, nil
+}
+
+// barePoint returns the key in a CKA_EC_POINT, or nil. Tokens give it bare, or in DER as an octet string or a bit string.
+func barePoint(value []byte) []byte {
+	for _, header := range [][]byte{nil, {asn1.TagOctetString, ed25519.PublicKeySize}, {asn1.TagBitString, ed25519.PublicKeySize + 1, 0}} {
+		if point, ok := bytes.CutPrefix(value, header); ok && len(point) == ed25519.PublicKeySize {
+			return point
+		}
+	}
+	return nil
 }
 
 func (s *session) sign(label string, message []byte) (_ []byte, err error) {

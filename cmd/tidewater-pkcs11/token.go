@@ -5,6 +5,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/miekg/pkcs11"
 )
@@ -14,15 +15,26 @@ const maxSessions = 4
 
 // token is a login. All sessions of a process share it.
 type token struct {
-	module *pkcs11.Ctx
-	idle   chan *session
+	module      *pkcs11.Ctx
+	openSession opener
+	slot        uint
+	flags       uint // of every session
+	opened      atomic.Int32
+	idle        chan *session
 }
 
-func logIn(path, label, pin string) (_ *token, err error) {
+func logIn(path, label, pin string) (*token, error) {
 	module := pkcs11.New(path)
 	if module == nil {
 		return nil, fmt.Errorf("%s cannot be loaded as a PKCS #11 module: check module-path", path)
 	}
+	return logInTo(module, module.OpenSession, label, pin)
+}
+
+// opener is a module's OpenSession.
+type opener func(slot, flags uint) (pkcs11.SessionHandle, error)
+
+func logInTo(module *pkcs11.Ctx, openSession opener, label, pin string) (_ *token, err error) {
 	if err := module.Initialize(); err != nil {
 		return nil, fmt.Errorf("its module does not start, so check that the HSM is connected and set up: %w", err)
 	}
@@ -38,22 +50,32 @@ func logIn(path, label, pin string) (_ *token, err error) {
 	if err := mayTryPIN(info.Flags); err != nil {
 		return nil, err
 	}
-	sessions := uint(maxSessions)
-	if info.MaxRwSessionCount != pkcs11.CK_EFFECTIVELY_INFINITE {
-		sessions = min(sessions, info.MaxRwSessionCount)
-	}
-	t := &token{module, make(chan *session, sessions)}
-	for i := range sessions {
-		handle, err := module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION)
-		if err == nil && i == 0 {
-			err = module.Login(handle, pkcs11.CKU_USER, pin)
-		}
-		if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+	t := &token{module: module, openSession: openSession, slot: slot, flags: pkcs11.CKF_SERIAL_SESSION | pkcs11.CKF_RW_SESSION, idle: make(chan *session, maxSessions)}
+	first, err := t.open()
+	if err != nil { // Only a new key needs to write.
+		t.flags = pkcs11.CKF_SERIAL_SESSION
+		if first, err = t.open(); err != nil {
 			return nil, err
 		}
-		t.idle <- &session{module, handle, map[string]pkcs11.ObjectHandle{}}
 	}
+	if err := module.Login(first.handle, pkcs11.CKU_USER, pin); err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+		return nil, err
+	}
+	t.idle <- first
 	return t, nil
+}
+
+func (t *token) open() (*session, error) {
+	if t.opened.Add(1) > maxSessions {
+		t.opened.Add(-1)
+		return nil, pkcs11.Error(pkcs11.CKR_SESSION_COUNT)
+	}
+	handle, err := t.openSession(t.slot, t.flags)
+	if err != nil {
+		t.opened.Add(-1)
+		return nil, err
+	}
+	return &session{t.module, handle, map[string]pkcs11.ObjectHandle{}}, nil
 }
 
 func findToken(module *pkcs11.Ctx, label string) (slot uint, info pkcs11.TokenInfo, err error) {
@@ -86,15 +108,25 @@ func mayTryPIN(flags uint) error {
 	return nil
 }
 
+// take opens a session only if all are at work, since other programs may need the rest. If it gets none, it waits for one of its own.
+func (t *token) take() *session {
+	if len(t.idle) == 0 {
+		if s, err := t.open(); err == nil {
+			return s
+		}
+	}
+	return <-t.idle
+}
+
 func (t *token) inSession(work func(*session) ([]byte, error)) ([]byte, error) {
-	s := <-t.idle
+	s := t.take()
 	defer func() { t.idle <- s }()
 	return work(s)
 }
 
 // close logs out once no call is under way, as the standard demands.
 func (t *token) close() {
-	for range cap(t.idle) {
+	for range t.opened.Load() {
 		_ = t.module.CloseSession((<-t.idle).handle)
 	}
 	_ = t.module.Finalize()

@@ -3,8 +3,11 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/miekg/pkcs11"
@@ -53,5 +56,51 @@ func TestNoPINIsTriedOnATokenThatIsLockedOrAboutToBe(t *testing.T) {
 	}
 	if err := mayTryPIN(pkcs11.CKF_USER_PIN_COUNT_LOW); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOneReadOnlySessionIsEnoughToSign(t *testing.T) {
+	effort.Long(t)
+	soft := softhsm.New(t)
+	soft.Setenv()
+	token, err := logIn(softhsm.Module, soft.URI.Token, softhsm.PIN)
+	if err == nil {
+		_, err = token.inSession(func(s *session) ([]byte, error) { return s.generate("key") })
+		token.close()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var taken atomic.Bool
+	module := pkcs11.New(softhsm.Module)
+	token, err = logInTo(module, func(slot, flags uint) (pkcs11.SessionHandle, error) {
+		if flags&pkcs11.CKF_RW_SESSION != 0 {
+			return 0, pkcs11.Error(pkcs11.CKR_TOKEN_WRITE_PROTECTED)
+		} else if taken.Swap(true) {
+			return 0, pkcs11.Error(pkcs11.CKR_SESSION_COUNT)
+		}
+		return module.OpenSession(slot, flags)
+	}, soft.URI.Token, softhsm.PIN)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer token.close()
+	var all sync.WaitGroup
+	for range 20 {
+		all.Go(func() {
+			if _, err := token.inSession(func(s *session) ([]byte, error) { return s.sign("key", []byte("message")) }); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestTheFormsOfAPublicKey(t *testing.T) {
+	key := append([]byte{0x04, 0x20}, make([]byte, 30)...) // It begins as a header does.
+	for header, taken := range map[string]bool{"": true, "\x04\x20": true, "\x03\x21\x00": true, "\x03\x21\x01": false, "\x04": false, "\x04\x20\x00": false} {
+		if got := barePoint(append([]byte(header), key...)); taken && !bytes.Equal(got, key) || !taken && got != nil {
+			t.Errorf("after %x it finds %x", header, got)
+		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package transport carries frames over mutual TLS, between nodes and from clients to nodes.
 //
-// Both sides show an Ed25519 key in a self-signed certificate, and the ledger says whose key it is.
-// Names and dates in certificates are ignored, so nothing can expire and stop the network.
+// Both sides show an Ed25519 key in a certificate, and the ledger says whose key it is.
+// Names, dates and signatures in certificates are ignored, so nothing can expire and stop the network.
 package transport
 
 import (
@@ -29,15 +29,18 @@ const (
 	GuidedProtocol = "tidewater-guided/1" // from that guide to the node which the client wants
 )
 
+// anyIssuer signs certificates, which spares an HSM that work. It is no secret: only the handshake proves who holds a key.
+var anyIssuer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 func config(key sig.Signer, protocols ...string) (*tls.Config, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Crypto().Public(), key.Crypto())
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Crypto().Public(), anyIssuer)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", sig.ErrCannotSign, err)
+		return nil, fmt.Errorf("making a certificate: %w", err)
 	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key.Crypto()}},
