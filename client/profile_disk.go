@@ -54,10 +54,10 @@ func (d profileDisk) start(ctx context.Context, task func()) <-chan struct{} {
 
 // bound returns a context that also ends with the client and, unless it has a deadline, after the time for some steps.
 // It sets no deadline, which would replace each step's own timeout.
-func (d profileDisk) bound(ctx context.Context, steps time.Duration) (context.Context, func()) {
+func (d profileDisk) bound(ctx context.Context, steps int) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	unwatch := context.AfterFunc(d.life, func() { cancel(errClosed()) })
-	timer := time.AfterFunc(steps*d.patience, func() { cancel(context.DeadlineExceeded) })
+	timer := time.AfterFunc(time.Duration(steps)*d.patience, func() { cancel(context.DeadlineExceeded) })
 	if _, bounded := ctx.Deadline(); bounded {
 		timer.Stop()
 	}
