@@ -32,11 +32,12 @@ type history struct {
 	names        []string             // of each write's record
 	certificates []*entry.Certificate // of each write
 	images       string               // the folder of the disks that it has made, since a copy is quicker
+	start        uint64               // of the stamps on those disks
 }
 
 // newHistory saves some writes. Two histories have the same writes as far as these have the same names.
 func newHistory(t *testing.T, writes int, name func(write int) string) *history {
-	h := &history{scene: newScene(t), images: t.TempDir()}
+	h := &history{scene: newScene(t), images: t.TempDir(), start: 1}
 	for write := range writes {
 		key := fmt.Sprintf("%s-%03d", name(write), write)
 		h.names, h.certificates = append(h.names, key), append(h.certificates, must(audit.ReadFile(h.save(key), receipt.Parse)).Certificate)
@@ -68,7 +69,7 @@ func (h *history) writeDisk(dir string, stopped, last int) {
 			data.Ledger.Append([][]byte{e}, []merkle.Hash{merkle.LeafHash(e)})
 		}
 		data.Ledger.Commit(h.certificates[certified])
-		check(h.t, data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: 1, Sync: uint64(write + 1)})), "")
+		check(h.t, data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: h.start, Sync: uint64(write + 1)})), "")
 	}
 	sync(stopped, stopped)
 	check(h.t, data.State.Replay(data.Ledger, h.sizeAfter(stopped), func(*state.Unit, *merkle.Edge) error { return nil }), "")

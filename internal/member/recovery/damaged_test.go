@@ -73,20 +73,6 @@ func TestAPlanReadsAnExportWhoseAnchorIsDamaged(t *testing.T) {
 	check(t, err, "the history has forked")
 }
 
-// Such a copy has the same bytes as one that was made earlier.
-func TestALogThatEndsInZerosAwayFromItsCounter(t *testing.T) {
-	h := newHistory(t, 40, cargo)
-	disk := h.disk(newPath(t), 20, 39)
-	h.damage(disk, 35, zeroFromBlock)
-	plan, _ := h.mustKeep(34, disk)
-	known.Bug(t, "log-of-zeros-passes-for-older", func() error {
-		if len(plan.Objections()) == 0 {
-			return known.Symptom("the base lacks five saved writes, and the plan has no objection")
-		}
-		return nil
-	})
-}
-
 func TestAPlannerThatNamesOtherSignersToEachMember(t *testing.T) {
 	s := newScene(t)
 	orderBy := func(members ...int) (fingerprint, file string) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
@@ -109,6 +110,17 @@ func noteStranded(from *pool.Pool, size uint64) {
 	for _, stored := range from.States() {
 		if stored.Size > size {
 			stored.Source.NoteDoubt(fmt.Errorf("it has the state after %d entries, which could not be used", stored.Size))
+		}
+	}
+}
+
+// noteOwners finds the members whose counters can vouch for the ends of the pooled logs.
+func noteOwners(from *pool.Pool, roster *governance.Roster) {
+	for _, source := range from.Sources {
+		for _, node := range roster.Nodes {
+			if end := source.Unvouched; end != nil && end.Node == node.Name {
+				end.Owner = node.Owner
+			}
 		}
 	}
 }

@@ -39,7 +39,12 @@ func CheckGivenUp(objections []Objection, names []string) error {
 
 // Objections returns those that the plan raises against itself.
 func (p *Plan) Objections() []Objection {
-	objections := objectionsTo(p.Sources, p.Losses)
+	return p.objections(func(*pool.LogEnd) bool { return false })
+}
+
+// objections leaves out those to the ends of logs that are seen to in another way.
+func (p *Plan) objections(seenTo func(*pool.LogEnd) bool) []Objection {
+	objections := objectionsTo(p.Sources, p.Losses, seenTo)
 	if p.From > 0 {
 		objections = append(objections, Objection{Risk: RiskLoss, Reason: p.DescribeStart()})
 	}
@@ -51,10 +56,14 @@ func (p *Plan) Objections() []Objection {
 	return objections
 }
 
-func objectionsTo(sources []*pool.Source, losses []Loss) (objections []Objection) {
+func objectionsTo(sources []*pool.Source, losses []Loss, seenTo func(*pool.LogEnd) bool) (objections []Objection) {
 	for _, source := range sources {
+		lacked := slices.ContainsFunc(losses, func(l Loss) bool { return l.Source == source.Name })
 		if source.Doubt != "" {
 			objections = append(objections, Objection{RiskUnread, fmt.Sprintf("%s may hold saved writes that the base lacks: %s", source.Name, source.Doubt), source.Name})
+		} else if source.Unvouched != nil && !lacked && !seenTo(source.Unvouched) {
+			objections = append(objections, Objection{Risk: RiskLoss, Reason: fmt.Sprintf("%s may have lost its last writes, which would leave no trace in its log. "+
+				"Only its node's platform counter can tell, when the owner signs with --node on that node's machine", source.Name)})
 		}
 	}
 	for _, loss := range losses {

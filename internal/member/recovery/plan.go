@@ -166,6 +166,7 @@ func (d *Inputs) planOn(base *candidate) (*Plan, error) {
 	}
 	p.Plan = *terms
 	noteStranded(d.Pool, base.Size)
+	noteOwners(d.Pool, roster)
 	p.Losses, p.Sources = p.lossesIn(d.Pool, base.tree), d.Pool.Sources
 	var chosen []string
 	if d.Signers != nil {

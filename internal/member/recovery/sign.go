@@ -70,8 +70,10 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err != nil {
 		return nil, err
 	}
-	objections = p.Objections()
-	for _, o := range objectionsTo(own.Sources, p.lossesIn(own, base)) {
+	objections = p.objections(func(end *pool.LogEnd) bool { // No order can be made before a named signer has faced its own disk's objection.
+		return own.VouchesFor(end) || end.Owner != s.Profile.Name && slices.Contains(p.Signers, end.Owner)
+	})
+	for _, o := range objectionsTo(own.Sources, p.lossesIn(own, base), own.VouchesFor) {
 		if !slices.Contains(objections, o) {
 			objections = append(objections, o)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 )
 
 // An order's entry holds its signatures, and all new nodes need the same entry. So a plan names its signers, and its order has the
@@ -16,7 +17,7 @@ import (
 var errEarlierRelease = errors.New("the plan is of an earlier release, which passed over what it could not read, and named no signers: have it made again")
 
 // nameSigners takes the members that the planner has chosen. If there are none, it takes the fewest that suffice, and prefers the
-// owners of the first new voters, since their cards show that they take part.
+// owners of the first new voters, since their cards show that they take part. Of those it keeps any whose counter is needed.
 func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
 	signers := slices.Clone(chosen)
 	if len(chosen) == 0 {
@@ -33,7 +34,7 @@ func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
 			}
 		}
 		for i := len(signers) - 1; i >= 0; i-- {
-			if fewer := slices.Delete(slices.Clone(signers), i, i+1); p.checkSuffice(roster, fewer) == nil {
+			if fewer := slices.Delete(slices.Clone(signers), i, i+1); !p.needsCounterOf(signers[i]) && p.checkSuffice(roster, fewer) == nil {
 				signers = fewer
 			}
 		}
@@ -44,6 +45,12 @@ func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
 		return fmt.Errorf("no order can be made of the signatures of %s: %w", strings.Join(p.Signers, ", "), err)
 	}
 	return nil
+}
+
+// needsCounterOf tells whether a member takes part, and owns a pooled disk for whose end nothing has vouched yet.
+func (p *Plan) needsCounterOf(member string) bool {
+	return slices.ContainsFunc(p.Set.Voters, func(v entry.Voter) bool { return v.Owner == member }) &&
+		slices.ContainsFunc(p.Sources, func(s *pool.Source) bool { return s.Unvouched != nil && s.Unvouched.Owner == member })
 }
 
 // checkSuffice tells beforehand whether apply would take an order that these members have signed.

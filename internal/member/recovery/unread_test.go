@@ -49,6 +49,16 @@ func (h *history) node() *nodedir.Node {
 	return must(nodedir.Create(filepath.Join(h.t.TempDir(), "n1"), settings))
 }
 
+// countedNode is node with a platform counter that has counted up to a write. Disks that are made afterwards bear its stamps.
+func (h *history) countedNode(last int) *nodedir.Node {
+	n := h.node()
+	counter := must(platform.OpenCounter(vfs.Default, n.Settings.Platform, platform.Owner{Ledger: h.Genesis.ID(), Node: "n1"}))
+	h.start = must(counter.Begin())
+	mark := platform.Extent{MarkSize: h.sizeAfter(last), MarkRoot: h.certificates[last].Root}
+	check(h.t, errors.Join(counter.Advance(platform.Stamp{Start: h.start, Sync: uint64(last + 1)}, mark), counter.Close()), "")
+	return n
+}
+
 // restart opens and closes a data folder, as a start of its node does.
 func (h *history) restart(dir string) {
 	check(h.t, must(datadir.Open(datadir.Config{FS: vfs.Default, Dir: dir, Genesis: h.Genesis, Node: "n1"})).Close(), "")
@@ -66,10 +76,11 @@ func newPath(t *testing.T) string { return filepath.Join(t.TempDir(), "copy") }
 
 func TestTwoDamagedLogsMakeUpForEachOther(t *testing.T) {
 	h := newHistory(t, 40, cargo)
+	counter := h.countedNode(39).Dir
 	one, other := h.disk(newPath(t), 20, 39), h.disk(newPath(t), 20, 30)
 	h.damage(one, 30, flipBit) // The other has no certificate for this write.
 	h.damage(other, 25, flipBit)
-	if plan, _ := h.mustKeep(39, one, other); len(plan.Objections()) > 0 {
+	if plan, _ := h.mustKeep(39, one, other, counter); len(plan.Objections()) > 0 {
 		t.Error(plan.Objections())
 	}
 }
@@ -115,11 +126,8 @@ func TestAVolumeThatIsAwayIsNotTakenForEmpty(t *testing.T) {
 // A log whose last frames have become zeros looks like a shorter one.
 func TestThePlatformCounterShowsThatALogHasLostItsEnd(t *testing.T) {
 	h := newHistory(t, 40, cargo)
-	n := h.node()
+	n := h.countedNode(39)
 	h.damage(h.disk(n.DataDir, 20, 39), 35, zeroFromBlock)
-	counter := must(platform.OpenCounter(vfs.Default, n.Settings.Platform, platform.Owner{Ledger: h.Genesis.ID(), Node: "n1"}))
-	mark := platform.Extent{MarkSize: h.sizeAfter(39), MarkRoot: h.certificates[39].Root}
-	check(t, errors.Join(counter.Advance(platform.Stamp{Start: must(counter.Begin()), Sync: 40}, mark), counter.Close()), "")
 	plan, base := h.mustKeep(34, n.DataDir)
 	signer := h.signer()
 	signer.Nodes = []string{n.Dir}
@@ -142,6 +150,7 @@ func TestALogThatItsNodeHasCutBackIsInDoubt(t *testing.T) {
 func TestDisksOfBothSidesOfAForkAreRefused(t *testing.T) {
 	h := newHistory(t, 60, cargo)
 	other := newHistory(t, 45, func(write int) string { return map[bool]string{true: "cargo", false: "other"}[write < 40] })
+	counter := h.countedNode(59).Dir
 	longer, shorter := h.disk(newPath(t), 55, 59), other.disk(newPath(t), 20, 44)
 	for _, start := range []string{"the genesis", "a state past the shorter side"} {
 		if _, _, err := h.planFrom(t, shorter, longer); !errors.Is(err, receipt.ErrFork) {
@@ -152,7 +161,7 @@ func TestDisksOfBothSidesOfAForkAreRefused(t *testing.T) {
 			h.damageBundle(filepath.Join(shorter, "ledger", "archive"), 0)
 		}
 	}
-	plan, base := h.mustKeep(59, longer)
+	plan, base := h.mustKeep(59, longer, counter)
 	signer := h.signer()
 	signer.Evidence = []string{shorter, h.export(newPath(t), 41)}
 	if objections := must(h.review(signer, plan, base)); len(objections) != 2 || objections[1].Reason != (recovery.Loss{Source: shorter, Size: other.sizeAfter(43), Saved: true}).String() {

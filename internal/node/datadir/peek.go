@@ -43,6 +43,13 @@ func (c Config) Used() bool {
 	return found.Part == rootPart || c.holds(c.Dir, rootPart)
 }
 
+// LabelledFor returns the node that has last opened the folder, or "" if no label shows that.
+func (c Config) LabelledFor() string {
+	root, _ := c.readLabel(c.Dir) // Away reports a failure.
+	log, _ := c.readLabel(c.LedgerDir())
+	return cmp.Or(log.Node, root.Node)
+}
+
 // States returns the settings of every state that the folder may have: the one in use, and those that are set aside.
 func (c Config) States() ([]state.Config, error) {
 	aside, err := c.asideStates()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
 // Remains is all that can still be read of a log. Open cuts a damaged log back and leaves the rest to the node's peers.
@@ -16,6 +18,8 @@ type Remains struct {
 	Runs []Run
 	// OpenEnd says why the log may once have gone on past its last sound frame. It is nil if nothing suggests that.
 	OpenEnd error
+	// Stamp is the last that can be read. It shows whose counter has stamped the log, and not that the log is whole.
+	Stamp platform.Stamp
 }
 
 // Run is what some sound frames in a row hold. Its entries are committed as far as one of its certificates reaches.
@@ -47,6 +51,12 @@ func ReadRemains(fs vfs.FS, dir string, options Options) (remains Remains, err e
 			}
 		}
 		remains.Runs = append(remains.Runs, run)
+	}
+	remains.Stamp = b.hardState.stamp
+	for _, f := range found.frames {
+		if f.sequence > b.synced {
+			remains.Stamp = cmp.Or(f.hardState.stamp, remains.Stamp)
+		}
 	}
 	remains.OpenEnd = g.openEnd(found, b)
 	return remains, err

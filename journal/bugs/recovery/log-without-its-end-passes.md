@@ -13,4 +13,4 @@ cut short where it would go on, or if the disk's packs or state reach further. S
 
 **Cost.** A node whose data was wiped now shows its loss at signing, and needs `--accept-loss`.
 
-**Left.** Away from its counter, nothing tells a log that ends in zeros from an older copy.
+**Left.** Away from its counter, nothing tells a log that ends in zeros from an older copy, [so the plan objects to both](log-of-zeros-passes-for-older.md).

@@ -17,7 +17,7 @@ const readEntries = 256
 
 // openLogs returns the ledger in a stand-in as its node would open it and, if its log is damaged, each run of sound frames too.
 // The error says why the disk may once have held more than those.
-func (p *Pool) openLogs(source *Source, standIn string, counted platform.Stamp) (logs []*Log, unread error) {
+func (p *Pool) openLogs(source *Source, standIn string, counted platform.Stamp) (logs []*Log, last platform.Stamp, unread error) {
 	remains, unread := ledger.ReadRemains(vfs.Default, standIn, ledger.Options{})
 	l, err := openMended(standIn)
 	if err == nil {
@@ -35,7 +35,7 @@ func (p *Pool) openLogs(source *Source, standIn string, counted platform.Stamp) 
 			logs = append(logs, runLog(source, run))
 		}
 	}
-	return logs, cmp.Or(unread, remains.OpenEnd, err)
+	return logs, remains.Stamp, cmp.Or(unread, remains.OpenEnd, err)
 }
 
 // openMended opens a ledger, and closes the rifts in its log for which its own archive has the entries.

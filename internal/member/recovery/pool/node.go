@@ -40,7 +40,9 @@ func (p *Pool) addNode(ctx context.Context, source *Source) error {
 		counted, signed.Last, err = platform.Peek(settings.PlatformDir(dir), platform.Owner{Ledger: p.genesis.ID(), Node: settings.Name})
 	}
 	source.Note(err)
-	p.addLogs(signed)
+	if p.addLogs(signed); signed.Last.Size > 0 {
+		p.counters = append(p.counters, counted)
+	}
 	return p.addData(ctx, source, folder, counted)
 }
 
@@ -70,7 +72,7 @@ func (p *Pool) addDisk(ctx context.Context, source *Source, dir string, folder d
 	}
 	source.NoteDoubt(ofLog)
 	source.Note(ofArchive)
-	logs, unread := p.openLogs(source, standIn, counted)
+	logs, stamp, unread := p.openLogs(source, standIn, counted)
 	if err := errors.Join(ofLog, ofArchive, unread); errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("there is no room for a copy of its log, so name a larger folder in TMPDIR: %w", err)
 	}
@@ -81,7 +83,10 @@ func (p *Pool) addDisk(ctx context.Context, source *Source, dir string, folder d
 	}
 	p.addLogs(logs...)
 	logEnd := source.Size
-	source.Disk = logEnd > 0
+	source.Disk, source.Unvouched = logEnd > 0, &LogEnd{Node: folder.LabelledFor(), Start: stamp.Start}
+	if stamp.SameCounter(counted) && !stamp.Before(counted) { // This serves a counter that has no mark too.
+		p.counters = append(p.counters, counted)
+	}
 
 	archive, known := bucket.OpenFolder(archiveIn(dir), p.genesis.ID()), uint64(0)
 	if len(logs) == 1 && unread == nil { // Otherwise the packs may have more than the damaged log admits.

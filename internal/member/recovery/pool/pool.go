@@ -34,6 +34,8 @@ type Pool struct {
 	Proofs  []Proof
 	VoidBy  []*entry.Order // the orders for which a disk has been cut back, or a receipt passed over
 
+	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
+
 	states  []Stored
 	genesis *governance.Genesis
 	trust   *receipt.Trust
@@ -70,6 +72,7 @@ func OpenReplacing(ctx context.Context, genesis *governance.Genesis, trust, inst
 			source.Read = NotRead
 		}
 	}
+	p.vouch()
 	return p, nil
 }
 

@@ -31,6 +31,8 @@ type Source struct {
 	Troubles []string `json:"troubles,omitempty"`
 	// Doubt says why it may hold saved writes that the base lacks. A member must then give it up by name.
 	Doubt string `json:"doubt,omitempty"`
+	// Unvouched is set for a disk if nothing in the pool shows that its log has not lost its end.
+	Unvouched *LogEnd `json:"unvouched,omitempty"`
 }
 
 // Note records a failure to read a part that other sources can make up for. It passes over nil.
@@ -63,6 +65,9 @@ func (s *Source) String() string {
 		text += fmt.Sprintf(", and reaches %d entries", s.Size)
 	} else if s.Read == ReadWhole {
 		text += ", and has no copy of the entries"
+	}
+	if s.Unvouched != nil {
+		text += ", though only its node's platform counter can show that it had no more"
 	}
 	why := s.Troubles
 	if s.Doubt != "" {
