@@ -48,7 +48,7 @@ func (d *Inputs) saveBest(ctx context.Context, dir string) (*candidate, error) {
 	return best, nil
 }
 
-func (d *Inputs) saveFromState(ctx context.Context, dir string, stored pool.Stored) (found *candidate, err error) {
+func (d *Inputs) saveFromState(ctx context.Context, dir string, stored *pool.Stored) (found *candidate, err error) {
 	err = withScratchState(d.Genesis, dir, func(scratch state.Config) error {
 		from, err := d.Pool.OpenState(ctx, stored, scratch)
 		if err != nil {

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,26 +90,31 @@ func TestAPlannerThatNamesOtherSignersToEachMember(t *testing.T) {
 	})
 }
 
-// Nodes that run would make one sound state of the two.
+// damagedPastALoss makes a disk that lacks an early bundle, and whose state has a wrong bit in one page.
+func (h *history) damagedPastALoss(stopped, last, page int) string {
+	disk := h.disk(newPath(h.t), stopped, last)
+	h.damageBundle(filepath.Join(disk, "ledger", "archive"), 1)
+	table := must(filepath.Glob(filepath.Join(disk, "state", "store", "*.table")))[0]
+	h.mustKeep(last, disk)
+	check(h.t, os.WriteFile(table, flipBit(must(os.ReadFile(table)), page*4096+100), 0o600), "")
+	if plan, _, err := h.planFrom(h.t, disk); err != nil || !doubts(plan, disk) {
+		h.t.Fatalf("by itself the damaged state raises no doubt (%v)", err)
+	}
+	return disk
+}
+
 func TestStatesThatAreDamagedInDifferentRowsPastALoss(t *testing.T) {
 	h := newHistory(t, 140, cargo)
-	var disks []string
-	for page := range 2 {
-		disk := h.disk(newPath(t), 139, 139)
-		h.damageBundle(filepath.Join(disk, "ledger", "archive"), 1)
-		table := must(filepath.Glob(filepath.Join(disk, "state", "store", "*.table")))[0]
-		h.mustKeep(139, disk)
-		check(t, os.WriteFile(table, flipBit(must(os.ReadFile(table)), page*4096+100), 0o600), "")
-		disks = append(disks, disk)
+	h.mustKeep(139, h.damagedPastALoss(139, 139, 0), h.damagedPastALoss(139, 139, 1))
+
+	one, same := h.damagedPastALoss(139, 139, 1), h.damagedPastALoss(139, 139, 1)
+	if plan, _ := h.mustKeep(13, one, same); !doubts(plan, one) || !doubts(plan, same) {
+		t.Error("the plan drops writes, and does not say so:", plan.Sources)
 	}
-	plan, _, err := h.planFrom(t, disks...)
-	check(t, err, "")
-	known.Bug(t, "plan-joins-no-damaged-states", func() error {
-		if plan.Base.Size == h.sizeAfter(139) {
-			return nil
-		} else if !doubts(plan, disks[0]) {
-			return errors.New("the plan drops writes, and does not say so")
-		}
-		return known.Symptom("the base ends at %d, before the lost entries", plan.Base.Size)
-	})
+}
+
+func TestDamagedStatesOfDifferentSizesAreJoined(t *testing.T) {
+	h := newHistory(t, 400, cargo)
+	plan, _ := h.mustKeep(399, h.damagedPastALoss(330, 399, 1), h.damagedPastALoss(390, 395, 2))
+	check(t, recovery.CheckGivenUp(plan.Objections(), nil), "")
 }

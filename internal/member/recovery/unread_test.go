@@ -1,29 +1,23 @@
 package recovery_test
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/fstest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
-	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -192,23 +186,6 @@ func TestAStateOnAVolumeIsUsedAndLeftAsItIs(t *testing.T) {
 	if !maps.Equal(before, modTimes(volume)) {
 		t.Error("the plan has written to the state's folder")
 	}
-}
-
-// bucket makes the copy of a bucket that has only the snapshot after a write, in one range.
-func (h *history) bucket(write int) string {
-	stored := must(state.OpenSalvage(state.Config{Genesis: h.Genesis, Dir: filepath.Join(h.disk(newPath(h.t), write, write), "state")}, nil, 0))
-	defer stored.Close()
-	snapshot := must(stored.OpenSnapshot(stored.Size()))
-	defer snapshot.Close()
-	var rows bytes.Buffer
-	compressor := s2.NewWriter(&rows)
-	check(h.t, errors.Join(snapshot.Export(compressor, state.KeyRange{}), compressor.Close()), "")
-	dir, name := newPath(h.t), fmt.Sprintf("%015d-%d-%016x", stored.Size(), now, 1)
-	check(h.t, os.CopyFS(dir, fstest.MapFS{
-		"snapshots/" + name:       {Data: entry.AppendUint([]byte{1, 1, 0}, uint64(rows.Len()))},
-		"rows/" + name + "/00000": {Data: rows.Bytes()},
-	}), "")
-	return dir
 }
 
 func TestABaseStartsAtTheSnapshotInABucket(t *testing.T) {

@@ -4,7 +4,6 @@
 
 | open | how it shows | why it is not fixed |
 |---|---|---|
-| `plan-joins-no-damaged-states` | A range is lost, and every pooled state is damaged, each in other rows. The base ends before the range, and signers must give the disks up by name. | No fix has been tried. Running nodes join such states in `join/stitch.go`, after each has replayed its own to a common size. The pool has no such step. |
 | `planner-names-two-lists-of-signers` | A planner sends members one plan with different lists of signers. That gives two orders with one fingerprint, whose nodes cannot work together. | Version 4 of `apply` refuses a plan with a new field, and a base may be under that version. A member's one signature serves both lists, so no check by a signer helps. |
 
 | no bug | why |

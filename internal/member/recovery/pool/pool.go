@@ -36,7 +36,7 @@ type Pool struct {
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
-	states  []Stored
+	states  []*Stored
 	genesis *governance.Genesis
 	trust   *receipt.Trust
 	closers []func() error

@@ -1,10 +1,12 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -18,52 +20,54 @@ type State struct {
 	Start *ledger.Stretch // it ends with that root entry
 	Rows  *state.Snapshot
 
-	root   *entry.Root
-	stored *state.Salvage
+	root    *entry.Root
+	closers []func()
 	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
 	disk   *ledger.Ledger
 	run    *Run
 	hashes pack.Hashes
 }
 
-// OpenState opens a stored state, with an empty folder to work in. The caller closes the result.
-func (p *Pool) OpenState(ctx context.Context, stored Stored, scratch state.Config) (s *State, err error) {
-	for _, log := range p.Logs {
-		if _, isDisk := log.reader.(*opened); s == nil || isDisk && s.disk == nil {
-			if found := p.startAt(log, stored.Size); found != nil {
-				s = found
-			}
-		}
-	}
+// OpenState opens a stored state, with an empty folder to work in. Rows that are damaged in it come from the pool's other states.
+// The caller closes the result.
+func (p *Pool) OpenState(ctx context.Context, stored *Stored, scratch state.Config) (*State, error) {
+	s := p.stretch(stored.Size, stored.Size)
 	if s == nil {
 		return nil, errors.New("the pool lacks the entries or the hashes just before it")
 	}
-	if err := stored.fetch(ctx, s.root, scratch); err != nil {
+	rows, err := s.open(ctx, stored, s.root, s, scratch)
+	if err != nil {
+		s.Close()
 		return nil, err
 	}
-	if s.stored, err = state.OpenSalvage(scratch, nil, 0); err != nil {
-		return nil, err
-	}
-	if s.Rows, err = s.stored.OpenSnapshot(stored.Size); err != nil {
-		s.stored.Close()
-		return nil, err
-	}
+	s.Rows = rows.MendedBy(sync.OnceValue(func() []*state.Snapshot { return p.openOthers(ctx, s, stored, scratch) }))
 	return s, nil
+}
+
+// stretch returns a State without rows that ends at a size, and has the entries from an earlier size on. It prefers a disk's.
+func (p *Pool) stretch(earlier, size uint64) (s *State) {
+	for _, log := range p.Logs {
+		if _, isDisk := log.reader.(*opened); s == nil || isDisk && s.disk == nil {
+			s = cmp.Or(p.startAt(log, earlier, size), s)
+		}
+	}
+	return s
 }
 
 // Close lets go of the rows.
 func (s *State) Close() {
-	s.Rows.Close()
-	s.stored.Close()
+	for _, closer := range slices.Backward(s.closers) {
+		closer()
+	}
 }
 
-// startAt takes the tree's edge from a log, as near below a size as that has one, and the entries from there on from any log.
+// startAt takes the tree's edge from a log, as near below the earlier size as that has one, and the entries from there up to size from any log.
 // It returns nil unless they end with a root entry that agrees with them.
-func (p *Pool) startAt(log *Log, size uint64) *State {
-	if log.End == 0 || size == 0 {
+func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
+	if log.End == 0 || earlier == 0 {
 		return nil
 	}
-	edge, err := log.reader.edgeAt(bundleOf(min(size, max(log.Settled, 1)) - 1))
+	edge, err := log.reader.edgeAt(bundleOf(min(earlier, max(log.Settled, 1)) - 1))
 	if err != nil {
 		return nil
 	}

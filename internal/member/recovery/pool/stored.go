@@ -22,8 +22,8 @@ type Stored struct {
 }
 
 // States returns the pool's states, the newest first.
-func (p *Pool) States() []Stored {
-	return slices.SortedStableFunc(slices.Values(p.states), func(a, b Stored) int { return cmp.Compare(b.Size, a.Size) })
+func (p *Pool) States() []*Stored {
+	return slices.SortedStableFunc(slices.Values(p.states), func(a, b *Stored) int { return cmp.Compare(b.Size, a.Size) })
 }
 
 // addStates takes the states of a data folder.
@@ -63,6 +63,6 @@ func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Sou
 
 // addState also counts the state as a claim that the ledger was committed that far.
 func (p *Pool) addState(s Stored) {
-	p.states = append(p.states, s)
+	p.states = append(p.states, &s)
 	p.addLogs(&Log{Source: s.Source, Settled: s.Size})
 }
