@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/receipt"
@@ -70,24 +68,6 @@ func TestAPlanReadsAnExportWhoseAnchorIsDamaged(t *testing.T) {
 	h.remove(forked, audit.AnchorFile)
 	_, _, err := h.planFrom(t, h.export(newPath(t), 139), forked)
 	check(t, err, "the history has forked")
-}
-
-func TestAPlannerThatNamesOtherSignersToEachMember(t *testing.T) {
-	s := newScene(t)
-	orderBy := func(members ...int) (fingerprint, file string) {
-		inputs := s.inputs(newVoters)
-		inputs.Signers = func(*governance.Roster) []string { return s.namesOf(members) }
-		plan, _ := s.plan(inputs)
-		return plan.Fingerprint(), string(must(recovery.MakeOrder(plan, s.signatures(plan, members))).Marshal())
-	}
-	one, first := orderBy(0, 1, 2, 3)
-	other, second := orderBy(0, 1, 2, 4)
-	known.Bug(t, "planner-names-two-lists-of-signers", func() error {
-		if one == other && first != second {
-			return known.Symptom("two orders have one fingerprint")
-		}
-		return nil
-	})
 }
 
 // damagedPastALoss makes a disk that lacks an early bundle, and whose state has a wrong bit in one page.

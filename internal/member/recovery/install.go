@@ -49,6 +49,9 @@ const (
 
 // Run checks everything, and only then installs the order. It may be repeated, and returns each node's role by its name.
 func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
+	if err := checkNamedSigners(in.Trust.Order()); err != nil {
+		return nil, err
+	}
 	roles, founders := map[string]Role{}, []*nodedir.Node{}
 	for _, dir := range in.Profiles {
 		if _, err := client.LoadGoverningProfile(dir); err != nil {
@@ -56,11 +59,6 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 		}
 		if _, err := in.has(dir); err != nil {
 			return nil, err
-		}
-		if signed, _ := LastSigned(dir); signed != nil { // If that copy is damaged, the operator has named the fingerprint.
-			if err := signed.checkOwnOrder(in.Trust.Order()); err != nil {
-				return nil, err
-			}
 		}
 	}
 	for _, dir := range in.Nodes {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,13 +18,13 @@ const planFormat = "tidewater recovery plan v1"
 // Plan is an order that nobody has signed yet, with what its reader needs to judge it.
 type Plan struct {
 	entry.Plan
-	Recovery *governance.Recovery // its Details
+	Recovery *governance.Recovery // its Details, less the Signers
+	Signers  []string             // those whose signatures make the order, in ascending order
 	before   receipt.Order        // the base's lineage, and the orders in that
 
 	// The rest is the planner's word, and is not signed. apply works the first two out for itself.
 	Classes   map[string]governance.Class // of the electors
 	Threshold governance.Threshold
-	Signers   []string       // those whose signatures make the order, in ascending order
 	Losses    []Loss         // of the pool
 	Sources   []*pool.Source // how far each could be read
 	From      uint64         // the size at which the file of the base starts from a state; 0 if it has the whole history
@@ -35,7 +36,7 @@ type planFile struct {
 	Before    receipt.Order               `json:"before"`
 	Classes   map[string]governance.Class `json:"classes"`
 	Threshold governance.Threshold        `json:"threshold"`
-	Signers   []string                    `json:"signers,omitempty"`
+	Signers   []string                    `json:"signers,omitempty"` // only for a reader of the file
 	Losses    []Loss                      `json:"losses"`
 	Sources   []*pool.Source              `json:"sources,omitempty"`
 	From      uint64                      `json:"from,omitempty"`
@@ -64,13 +65,16 @@ func ParsePlan(text []byte) (*Plan, error) {
 	}
 	p := &Plan{
 		Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold,
-		Signers: file.Signers, Losses: file.Losses, Sources: file.Sources, From: file.From,
+		Losses: file.Losses, Sources: file.Sources, From: file.From,
 	}
-	if p.Recovery, err = governance.DecodeRecovery(o.Details); err != nil {
+	if p.Recovery, p.Signers, err = decodeDetails(o.Details); err != nil {
 		return nil, err
 	}
 	if p.Lineage != entry.HashLinks(p.before.Lineage.Links) {
 		return nil, errors.New("the plan has been altered: it shows other node sets than those that it would have you sign for")
+	}
+	if !bytes.Equal(p.Details, p.encodeDetails()) || !slices.Equal(p.Signers, slices.Compact(slices.Sorted(slices.Values(p.Signers)))) {
+		return nil, errors.New("the plan has been altered: its list of signers is malformed")
 	}
 	return p, nil
 }

@@ -200,7 +200,7 @@ func TestAFingerprintNamesOneEntry(t *testing.T) {
 	signer := s.signer()
 	must(signer.Sign(plan))
 	_, err := s.installation(plan, []int{0, 1, 2, 3, 4}, signer.Profile.Dir).Run(t.Context())
-	check(t, err, "the plan that you signed names")
+	check(t, err, "its plan names")
 }
 
 func TestAPlanNamesOnlySignersThatSuffice(t *testing.T) {

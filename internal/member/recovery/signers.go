@@ -13,6 +13,11 @@ import (
 
 // An order's entry holds its signatures, and all new nodes need the same entry. So a plan names its signers, and its order has the
 // signatures of just those. Whoever makes the order then makes the same one.
+//
+// The members sign that list too, or a planner could show each a different one. Version 4 of apply refuses a new field, so the list
+// is the last of the plan's ended sets: the base's own set once more, with the list in place of its first voter's name. That demands
+// nothing new of the signers, and no node can have such a name.
+const signersLabel = "signers: "
 
 var errEarlierRelease = errors.New("the plan is of an earlier release, which passed over what it could not read, and named no signers: have it made again")
 
@@ -44,7 +49,32 @@ func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
 	if err := p.checkSuffice(roster, p.Signers); err != nil {
 		return fmt.Errorf("no order can be made of the signatures of %s: %w", strings.Join(p.Signers, ", "), err)
 	}
+	p.Details = p.encodeDetails()
 	return nil
+}
+
+func (p *Plan) encodeDetails() []byte {
+	list := p.Ends()[0]
+	if list.Voters = slices.Clone(list.Voters); len(p.Signers) == 0 || len(list.Voters) == 0 {
+		return p.Recovery.Encode()
+	}
+	list.Voters[0].Name = signersLabel + strings.Join(p.Signers, " ")
+	signed := *p.Recovery
+	signed.Ended = append(slices.Clip(signed.Ended), list)
+	return signed.Encode()
+}
+
+// decodeDetails returns a plan's recovery, and apart from that its signers. A plan of release 0.4.0 names none.
+func decodeDetails(details []byte) (r *governance.Recovery, signers []string, err error) {
+	if r, err = governance.DecodeRecovery(details); err != nil {
+		return nil, nil, err
+	}
+	if last := len(r.Ended) - 1; last >= 0 && len(r.Ended[last].Voters) > 0 {
+		if list, is := strings.CutPrefix(r.Ended[last].Voters[0].Name, signersLabel); is {
+			r.Ended, signers = r.Ended[:last], strings.Fields(list)
+		}
+	}
+	return r, signers, nil
 }
 
 // needsCounterOf tells whether a member takes part, and owns a pooled disk for whose end nothing has vouched yet.
@@ -69,11 +99,12 @@ func (p *Plan) checkSuffice(roster *governance.Roster, signers []string) error {
 	return p.checkThreshold(signers)
 }
 
-// checkOwnOrder refuses an order that has the plan's fingerprint, and other signers than the plan names.
-func (p *Plan) checkOwnOrder(o *entry.Order) error {
-	if len(p.Signers) == 0 || o.Fingerprint(p.Ledger()) != p.Plan.Fingerprint(p.Ledger()) || slices.Equal(o.Signers(), p.Signers) {
-		return nil
+// checkNamedSigners refuses an order that has other signers than its plan names.
+func checkNamedSigners(o *entry.Order) error {
+	_, named, err := decodeDetails(o.Details)
+	if len(named) == 0 || slices.Equal(o.Signers(), named) {
+		return err
 	}
-	return fmt.Errorf("the order is signed by %s, and the plan that you signed names %s. Nodes with different orders cannot work together, "+
-		"so make the order from that plan with 'tidewater recover order'", strings.Join(o.Signers(), ", "), strings.Join(p.Signers, ", "))
+	return fmt.Errorf("the order is signed by %s, and its plan names %s. Nodes with different orders cannot work together, "+
+		"so make the order from that plan with 'tidewater recover order'", strings.Join(o.Signers(), ", "), strings.Join(named, ", "))
 }

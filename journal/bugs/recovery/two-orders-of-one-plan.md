@@ -18,5 +18,4 @@ and a profile installs only that of the plan which it signed last, unless its op
 
 **Cost.** A named signer that does not sign forces a new plan, and so a new replay. An order no longer shows members who signed without being named.
 
-**Left.** The fingerprint does not cover the list of signers, since that would change the entry that version 4 replays. A planner who sends members different lists on purpose can still
-halt the new nodes, unless they compare the signers that each step prints. That cannot fork the ledger.
+**Left.** The fingerprint did not cover the list of signers, until [a later fix](planner-names-two-lists-of-signers.md).

@@ -1,10 +1,6 @@
-# Three things about a recovery's plan stay open, and three more are no bugs
+# Three things that a recovery leaves undone are no bugs
 
-**Found by** a review of what the fixes to plans had left, by a model. Each open one has an expected failure in `internal/member/recovery/damaged_test.go`.
-
-| open | how it shows | why it is not fixed |
-|---|---|---|
-| `planner-names-two-lists-of-signers` | A planner sends members one plan with different lists of signers. That gives two orders with one fingerprint, whose nodes cannot work together. | Version 4 of `apply` refuses a plan with a new field, and a base may be under that version. A member's one signature serves both lists, so no check by a signer helps. |
+**Found by** a review of what the fixes to plans had left, by a model. It also found three bugs: [a log of zeros](log-of-zeros-passes-for-older.md), [damaged states](plan-joins-no-damaged-states.md) and [two lists of signers](planner-names-two-lists-of-signers.md).
 
 | no bug | why |
 |---|---|
