@@ -30,6 +30,8 @@ type verification struct {
 	salt     []byte // for the document, in place of the receipt's own
 	demand   dossier.Demand
 	inFolder bool // a certification is then only an entry, like any other
+	// voidEvidence is set if a recovery has made the anchor or the export void. Only a receipt that is void too then gets a verdict.
+	voidEvidence error
 }
 
 var errNoBill = wrongCall("%w: add --bill, since the sender chooses the file", dossier.ErrNoBill)
@@ -147,7 +149,15 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	return a.print(result, result.write)
 }
 
-func newVerification(genesis *trusted, anchorPath, ledger string) (v *verification, err error) {
+func newVerification(genesis *trusted, anchorPath, ledger string) (*verification, error) {
+	v, err := readAnchorAndExport(genesis, anchorPath, ledger)
+	if errors.Is(err, receipt.ErrVoid) {
+		return &verification{trust: genesis.trust, voidEvidence: noVerdict(err)}, nil
+	}
+	return v, err
+}
+
+func readAnchorAndExport(genesis *trusted, anchorPath, ledger string) (v *verification, err error) {
 	v = new(verification)
 	if v.anchor, v.trust, err = genesis.readAnchor(anchorPath); err != nil {
 		return nil, err
@@ -173,6 +183,8 @@ func newVerification(genesis *trusted, anchorPath, ledger string) (v *verificati
 func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	proved, err := v.trust.Verify(r)
 	switch {
+	case v.voidEvidence != nil && !errors.Is(err, receipt.ErrVoid):
+		return nil, v.voidEvidence
 	case errors.Is(err, receipt.ErrNeedsAnchor):
 		err = fmt.Errorf("%w: add --ledger, or --anchor from 'tidewater anchor'", err)
 	case errors.Is(err, receipt.ErrNeedsOrder):
