@@ -128,9 +128,12 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 	a.printed = true
 	fmt.Fprint(out, onlyIf(endsInMidLine(os.Stdout), "\n"), onlyIf(asList, `{"events":[`))
 	err := readFeed(ctx, reader, follow)
-	if asList {
+	switch refusal, _ := errors.AsType[*client.Error](err); {
+	case refusal != nil && refusal.Rule == client.RulePastBase: // The reader's place is void, and the refusal names the way on.
+		fmt.Fprint(out, onlyIf(asList, "]}\n"))
+	case asList:
 		fmt.Fprintf(out, `],"next":%d}`+"\n", reader.Next())
-	} else {
+	default:
 		progress("%d listed. To go on from here, use --from %d", printed, reader.Next())
 	}
 	endErr := out.Flush()

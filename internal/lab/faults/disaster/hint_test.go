@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
@@ -39,15 +37,10 @@ func TestTheHintOfAFeedThatHasPrintedAVoidEvent(t *testing.T) {
 	r.must(err)
 	r.must(r.Up(ctx))
 
-	known.Bug(t, "feed-hints-at-void-position", func() error {
-		if err := feed.Wait(); !wayOn.MatchString(complaint.String()) {
-			return errors.Join(fmt.Errorf("the feed is not told what to undo: %s", &complaint), err)
-		}
-		var from uint64
-		_, hint, _ := strings.Cut(complaint.String(), "use --from ")
-		if _, err := fmt.Sscan(hint, &from); err == nil && from > done.Plan.Base.Size {
-			return known.Symptom("the base has %d entries, and the feed says: %s", done.Plan.Base.Size, &complaint)
-		}
-		return nil
-	})
+	if err := feed.Wait(); !wayOn.MatchString(complaint.String()) {
+		t.Errorf("the feed is not told what to undo (%v): %s", err, &complaint)
+	}
+	if strings.Contains(complaint.String(), "use --from ") {
+		t.Errorf("the base has %d entries, and the feed says: %s", done.Plan.Base.Size, &complaint)
+	}
 }
