@@ -40,24 +40,28 @@ func TestTheWayOnAfterARecoverySkipsNoUnhandledEvent(t *testing.T) {
 }
 
 func TestALateMarkOfAVoidEventThatTheNewFeedHasPassed(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		_, cursor := pipeFive(t, c)
-		c.TakeUp(f.recoverFrom(4))
-		for i := range 5 {
-			save(t, c, record(10+i))
-		}
-		known.Bug(t, "late-mark-skips-new-events", func() error {
-			if err := os.WriteFile(cursor, []byte(c.CursorAt(client.Query{From: 3})), 0o600); err != nil {
-				return err
-			} else if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
-				return err
+	for _, anew := range []bool{false, true} {
+		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+			_, cursor := pipeFive(t, c)
+			c.TakeUp(f.recoverFrom(4))
+			for i := range 5 {
+				save(t, c, record(10+i))
 			}
-			if feed.Done(cursor, 10) == nil && openPiped(t, c, cursor).Next() > 4 {
-				return known.Symptom("the mark of a void event has moved the cursor past new events that nobody has handled")
+			err := os.WriteFile(cursor, []byte(c.CursorAt(client.Query{From: 3})), 0o600)
+			if anew {
+				err = os.Remove(cursor)
 			}
-			return nil
+			if err := errors.Join(err, openPiped(t, c, cursor).CatchUp(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			if err := feed.Done(cursor, 10); !errors.Is(err, feed.ErrAmbiguousMark) || openPiped(t, c, cursor).Next() > 4 {
+				t.Errorf("the mark of a void event moves the cursor past new events that nobody has handled (%v)", err)
+			}
+			if err := feed.Done(cursor, 12); err != nil || openPiped(t, c, cursor).Next() != 13 {
+				t.Errorf("the mark of a position that only the new feed has given is not taken (%v)", err)
+			}
 		})
-	})
+	}
 }
 
 // The reader has seen 8 entries, of which the chosen side shares 4.

@@ -77,7 +77,9 @@ func (a *app) feedDoneCommand() *cobra.Command {
 		if err != nil {
 			return wrongCall("%.40q is not a position", args[0])
 		}
-		if err := feed.Done(*cursor, position); err != nil {
+		if err := feed.Done(*cursor, position); errors.Is(err, feed.ErrAmbiguousMark) { // A new reader must not fail for that.
+			progress("Note: %v.", err)
+		} else if err != nil {
 			return wrongCall("%w", err)
 		}
 		return nil

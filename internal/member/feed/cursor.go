@@ -81,6 +81,9 @@ func Done(path string, position uint64) error {
 			return cursorError(path, fmt.Errorf("the feed has not given position %d since the ledger was recovered; if you got it before, it is void", position))
 		}
 		at = place{position, limit.feed}
+		if err := checkNotVoid(path, at); err != nil {
+			return err
+		}
 	}
 	return store(path, at.cursor())
 }

@@ -82,7 +82,10 @@ func (r *Reader) noteGiven(next uint64) (err error) {
 	query := r.query
 	query.From = next
 	reached, _ := parsePlace(r.client.CursorAt(query))
-	if err = r.checkGiven(); err == nil {
+	if r.given == nil {
+		err = keepVoid(r.path, reached)
+	}
+	if err = cmp.Or(err, r.checkGiven()); err == nil {
 		r.given, err = r.given.reach(r.path, reached)
 	}
 	return err

@@ -22,8 +22,17 @@ const (
 type given []place
 
 // loadGiven returns nil if there is no record that goes on from the cursor, as after somebody has replaced that with one of a later era.
-func loadGiven(path string, cursor place) (g given, err error) {
-	content, err := files.ReadAtMost(path+givenSuffix, maxGivenBytes)
+func loadGiven(path string, cursor place) (given, error) {
+	g, err := readGiven(path + givenSuffix)
+	if !slices.ContainsFunc(g, func(p place) bool { return p.feed == cursor.feed }) {
+		return nil, err
+	}
+	return g, nil
+}
+
+// readGiven returns nil if there is no such file.
+func readGiven(file string) (g given, err error) {
+	content, err := files.ReadAtMost(file, maxGivenBytes)
 	for line := range strings.FieldsSeq(string(content)) {
 		p, ok := parsePlace(client.Cursor(line))
 		if g = append(g, p); !ok {
@@ -31,10 +40,7 @@ func loadGiven(path string, cursor place) (g given, err error) {
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("cannot read %s, which tells which events have been handed out; remove it to go on: %w", path+givenSuffix, err)
-	}
-	if !slices.ContainsFunc(g, func(p place) bool { return p.feed == cursor.feed }) {
-		return nil, nil
+		return nil, fmt.Errorf("cannot read %s, which tells which events have been handed out; remove it to go on: %w", file, err)
 	}
 	return g, nil
 }

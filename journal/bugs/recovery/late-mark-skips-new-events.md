@@ -1,4 +1,4 @@
-# A late mark of a void event is taken once the new feed has passed its position
+# A late mark of a void event was taken once the new feed had passed its position
 
 **Found by** a review of an earlier fix, by a model.
 
@@ -6,6 +6,11 @@
 
 **Cause.** [A mark is a bare position](sdk4-piped-cursor-voids-sound-events.md), so the old reader and the new one run the very same command.
 
-**Why it is open.** A fix needs the era in each event and each mark, and so a change to every reader's script.
+**Fix.** We had thought that each mark would need its era, and every reader's script a change. But it is always safe to leave a cursor behind. When a cursor starts again after a recovery,
+the feed now keeps how far the old era had got (`feed/void.go`), and a mark up to there moves nothing. The command says so and exits 0, since the new reader has done nothing wrong.
 
-**Test.** `TestALateMarkOfAVoidEventThatTheNewFeedHasPassed` is expected to fail.
+**Looked at too.** A cursor that is removed, and not replaced, had the same hole. `--exec` and files take no marks. A feed whose events were all kept goes on as before.
+
+**Test.** `TestALateMarkOfAVoidEventThatTheNewFeedHasPassed` was the expected failure.
+
+**Cost.** Until a later position is marked, each new run of the feed repeats those events. An operator who knows that no old reader runs can remove the file.
