@@ -35,6 +35,8 @@ type recount struct {
 	roster *governance.Roster
 	rows   overlay
 	losses []*lossMotion
+	// orphan is the position of the last proved yes to a proposal that the recount has not seen, or 0.
+	orphan uint64
 }
 
 func newRecount(ledger entry.ID, roster *governance.Roster, before state.View) *recount {
@@ -89,6 +91,9 @@ func (r *recount) takeRequest(position uint64, unit [][]byte) {
 			continue
 		}
 		if r.noteLoss(header.Member, w, known); known {
+			if r.isOrphan(w) {
+				r.orphan = position + uint64(i)
+			}
 			at := rules.Context{Ledger: r.ledger, Position: position + uint64(i), Time: header.Time, Member: header.Member}
 			r.settle(governance.Apply(&r.rows, at, r.roster, w))
 		}
@@ -105,7 +110,7 @@ func (r *recount) settle(after *governance.Roster, denial error) {
 }
 
 // judge returns the fault of the first gap that neither a vote nor the auditor's own knowledge excuses. If members have voted
-// for each such gap, though too few, there is no verdict.
+// for each such gap, though too few, there is no verdict. Nor is there if a later loss may have taken the proposal that they voted on.
 func (r *recount) judge(gaps, known []governance.Span) (unsettled error) {
 	rest := copies.Without(copies.Without(gaps, r.roster.Lost), known)
 	for _, m := range r.losses {
@@ -114,6 +119,14 @@ func (r *recount) judge(gaps, known []governance.Span) (unsettled error) {
 			rest, unsettled = left, errors.Join(unsettled, noVerdict(fmt.Errorf("the export lacks entries %s, and %w. It holds the yes of %s, which is too few by the members and rules "+
 				"from before the gap. Either those changed in the gap, or the nodes are hiding something there: ask the members themselves, and add --lost FIRST-LAST only if they confirm the loss",
 				copies.Describe(named), ErrLossUnsettled, strings.Join(m.yes, ", "))))
+		}
+	}
+	for _, later := range slices.Backward(copies.Without(gaps, rest)) {
+		left := copies.Without(rest, []governance.Span{{End: later.First}})
+		if earlier := copies.Without(rest, left); len(earlier) > 0 && r.orphan >= later.End {
+			rest, unsettled = left, errors.Join(unsettled, noVerdict(fmt.Errorf("the export lacks entries %s, and %w. It holds votes for a proposal that may have been lost with %v, "+
+				"and they do not say what was proposed: ask the members themselves, and add --lost FIRST-LAST only if they confirm the loss",
+				copies.Describe(earlier), ErrLossUnsettled, later)))
 		}
 	}
 	if r.rows.err != nil {
@@ -144,6 +157,16 @@ func (r *recount) noteLoss(member string, w entry.Write, signed bool) {
 			m.yes = append(m.yes, member)
 		}
 	}
+}
+
+// isOrphan tells whether a write is a yes to a proposal that the recount has not seen.
+func (r *recount) isOrphan(w entry.Write) bool {
+	var vote struct{ Proposal merkle.Hash }
+	if w.Op != governance.OpVote || json.Unmarshal(w.Payload, &vote) != nil || !bytes.Equal(w.Payload, governance.Vote(vote.Proposal, true).Payload) {
+		return false
+	}
+	return r.rows.Get(governance.ProposalKey(governance.ProposalID(vote.Proposal))) == nil &&
+		!slices.ContainsFunc(r.losses, func(m *lossMotion) bool { return m.hash == vote.Proposal })
 }
 
 // hasClosed tells whether the recount has seen a proposal passed, voted down or withdrawn.
