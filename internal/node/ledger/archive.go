@@ -44,8 +44,9 @@ type archive struct {
 	handles  handles
 	remotes  remotes
 
-	naming      sync.Mutex    // held while a file gets or loses its name
-	unnamedName func() uint64 // under naming
+	naming      sync.Mutex       // held while a file gets or loses its name
+	unnamedName func() uint64    // under naming
+	denied      map[string]error // under naming: the packs that the node may not open, by name
 
 	bundles   [cachedBundles]atomic.Pointer[pack.Bundle]
 	pages     [cachedPages]atomic.Pointer[cachedPage] // by page
@@ -59,7 +60,7 @@ func newArchive(fs vfs.FS, dir string, options Options) *archive {
 		outline: outline{height: options.SegmentHeight, high: pack.Hashes{}, low: map[uint64]pack.Hashes{}},
 		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, writing: map[string]bool{}},
 		remotes: remotes{path: fs.PathJoin(fs.PathDir(dir), remoteName), packs: map[uint64]*remotePack{}},
-		handles: handles{fs: fs, open: map[*file]*handle{}},
+		handles: handles{fs: fs, open: map[*file]*handle{}}, denied: map[string]error{},
 	}
 }
 

@@ -27,6 +27,9 @@ func (a *archive) load(b *base, ledgerDir string) error {
 	if err == nil {
 		err = a.loadRemotes(added)
 	}
+	if err == nil {
+		err = a.checkDenied()
+	}
 	a.catalog.counting = true
 	for segment := uint64(0); segment < a.segments() && err == nil; segment++ {
 		a.change(segment, func() {})
@@ -95,7 +98,7 @@ func (a *archive) notice(name string) (*file, error) {
 	}
 	info, err := a.fs.Stat(f.path)
 	switch {
-	case errors.Is(err, os.ErrNotExist) || disk.Unreadable(err) || err == nil && info.IsDir():
+	case errors.Is(err, os.ErrNotExist) || disk.Unreadable(err) || err == nil && (info.IsDir() || !f.modified.Equal(info.ModTime()) && a.isDenied(f)):
 		a.forget(f)
 		return nil, nil
 	case err != nil:
