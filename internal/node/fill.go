@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,5 +93,27 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	if filled.Trouble == "" && len(filled.Lacking) > 0 && len(copies.Without(filled.Lacking, export.Gaps())) == 0 {
 		filled.Trouble = "the export lacks them too, since their loss was accepted before it was made"
 	}
+	n.fillRemote(ctx, history, export, &filled)
 	return filled, errors.Join(data.Close(), ctx.Err())
+}
+
+// fillRemote takes from an export the remote packs that the bucket does not give.
+func (n *node) fillRemote(ctx context.Context, history *join.Node, export join.Export, filled *Filled) {
+	onlyRemote := func() (spans []copies.Span) {
+		for _, span := range history.Ledger.OnlyRemote() {
+			spans = append(spans, copies.Span(span))
+		}
+		return spans
+	}
+	if len(onlyRemote()) == 0 {
+		return
+	}
+	given, cause := n.packsInBucket(ctx, history.Ledger.SegmentEntries())
+	entries, err := history.FillRemoteFrom(ctx, export, copies.Without(onlyRemote(), given))
+	filled.Entries += entries
+	if left := copies.Without(onlyRemote(), given); len(left) > 0 {
+		filled.Lacking = copies.Union(filled.Lacking, left)
+		filled.Trouble = cmp.Or(filled.Trouble, fmt.Sprintf("%v; and %v",
+			cmp.Or(cause, errors.New("its bucket lacks them")), cmp.Or(err, errors.New("the export does not have their whole packs"))))
+	}
 }

@@ -123,6 +123,10 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.awaitDropped(left...)
 	c.checkHolds("n3")
 
+	t.Log("an export stands in while no bucket works")
+	c.checkExportStandsIn(server, buckets, "n4", "n2")
+	c.awaitDropped(left...)
+
 	t.Log("a node that is to keep all again takes it back")
 	c.must(c.Stop("n3"))
 	c.setBucket("n3", &nodedir.Bucket{Settings: buckets[2]})

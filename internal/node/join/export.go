@@ -2,10 +2,12 @@ package join
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -27,7 +29,7 @@ type Export interface {
 	Entries(first, end uint64) ([][]byte, error)
 }
 
-func (n *Node) fillFromExport(ctx context.Context) error {
+func (n *Node) fillFromExport(ctx context.Context, fill func(context.Context, Export) (uint64, error)) error {
 	if n.OpenExport == nil {
 		return nil
 	}
@@ -35,7 +37,7 @@ func (n *Node) fillFromExport(ctx context.Context) error {
 	if export == nil {
 		return err
 	}
-	filled, err := n.FillFrom(ctx, export)
+	filled, err := fill(ctx, export)
 	if filled > 0 {
 		n.Log.Info("filled in history from the export", "entries", filled)
 	}
@@ -52,16 +54,68 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	for _, chunk := range n.chunks() { // The node's own files may have waited for those hashes.
 		_ = n.reclaim(ctx, chunk) // If that fails, the export may have the same.
 	}
+	return n.copyFrom(ctx, export, n.Ledger.Missing(), n.Ledger.Fill, func() error { return nil })
+}
+
+var (
+	errNearlyFull   = errors.New("the disk is nearly full")
+	errBucketIsBack = errors.New("the bucket answers again")
+)
+
+// standInForBucket takes from the export, until ctx ends, the remote packs that neither the bucket nor any node in reach gives.
+// The keeper drops them again once the bucket has given them back.
+func (n *Node) standInForBucket(ctx context.Context) {
+	for failing := false; wake.Sleep(ctx, maxFillPause); {
+		c, unreachable := n.census.Load(), asCounted(n.Bucket.Unreachable())
+		if c == nil {
+			continue
+		}
+		var err error
+		if lost := copies.Without(unreachable, copies.Without(unreachable, c.count.Lost)); len(lost) > 0 {
+			err = n.fillFromExport(ctx, func(ctx context.Context, export Export) (uint64, error) { return n.FillRemoteFrom(ctx, export, lost) })
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			n.Log.Warn("the export has not given all that only the bucket holds", "cause", err)
+		}
+		failing = err != nil
+	}
+}
+
+// FillRemoteFrom is FillFrom for the remote packs that reach into some spans. They may be more than the disk can take, so it
+// stops before that is full.
+func (n *Node) FillRemoteFrom(ctx context.Context, export Export, spans []copies.Span) (filled uint64, failed error) {
+	var wanted []ledger.Span
+	for _, s := range spans {
+		wanted = append(wanted, ledger.Span(s))
+	}
+	return n.copyFrom(ctx, export, n.Ledger.RemoteAround(wanted), n.Ledger.FillRemote, func() error {
+		if n.Bucket != nil && len(n.Bucket.Unreachable()) == 0 {
+			return errBucketIsBack
+		} else if n.Ledger.NearlyFull() {
+			return errNearlyFull
+		}
+		return nil
+	})
+}
+
+// storeFunc is as Ledger.Fill.
+type storeFunc func(s *ledger.Stretch, size uint64, proof []merkle.Hash) error
+
+// copyFrom stores what an export holds of some spans, for as long as nothing hinders it.
+func (n *Node) copyFrom(ctx context.Context, export Export, spans []ledger.Span, store storeFunc, hindrance func() error) (filled uint64, failed error) {
 	size, err := n.commonSize(export)
 	if err != nil {
 		return 0, err
 	}
 	held := holding{Holding: copies.Holding{Commit: size, Holes: export.Gaps()}}
-	for _, hole := range held.gives(asCounted(n.Ledger.Missing()), n.Ledger.BundleEntries()) {
+	for _, hole := range held.gives(asCounted(spans), n.Ledger.BundleEntries()) {
 		for hole.First < hole.End {
-			piece, bytes, err := n.fillPieces(export, ledger.Span(hole), size, exportBytes)
+			if err := hindrance(); err != nil {
+				return filled, err
+			}
+			piece, bytes, err := fillPieces(export, store, ledger.Span(hole), size, exportBytes)
 			if err != nil { // The damage may lie past the first piece.
-				piece, bytes, err = n.fillPieces(export, ledger.Span(hole), size, 0)
+				piece, bytes, err = fillPieces(export, store, ledger.Span(hole), size, 0)
 			}
 			if err == nil {
 				filled += piece.End - piece.First
@@ -110,7 +164,7 @@ func (n *Node) commonSize(export Export) (uint64, error) {
 }
 
 // fillPieces fills the first piece of a hole, and more until they have maxBytes. It returns the span that it tried.
-func (n *Node) fillPieces(export Export, hole ledger.Span, size uint64, maxBytes int) (tried ledger.Span, bytes int, err error) {
+func fillPieces(export Export, store storeFunc, hole ledger.Span, size uint64, maxBytes int) (tried ledger.Span, bytes int, err error) {
 	s := &ledger.Stretch{First: hole.First}
 	for tried = (ledger.Span{First: hole.First, End: hole.First}); tried.End < hole.End && bytes <= maxBytes; {
 		tried.End = min(hole.End, tried.End-tried.End%exportPiece+exportPiece)
@@ -131,5 +185,5 @@ func (n *Node) fillPieces(export Export, hole ledger.Span, size uint64, maxBytes
 	if err != nil {
 		return tried, bytes, err
 	}
-	return tried, bytes, n.Ledger.Fill(s, size, proof)
+	return tried, bytes, store(s, size, proof)
 }

@@ -41,6 +41,7 @@ func (n *Node) Keep(ctx context.Context) {
 	watching.Go(func() { n.takeCensuses(ctx) })
 	if n.Bucket != nil {
 		watching.Go(func() { n.Bucket.Run(ctx) })
+		watching.Go(func() { n.standInForBucket(ctx) })
 	}
 	if shelves := n.shelves(); len(shelves) > 0 {
 		watching.Go(func() { newShelver(n, shelves[0]).run(ctx) })
@@ -104,7 +105,7 @@ func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 		for _, chunk := range n.chunks() {
 			failed = cmp.Or(failed, n.reclaim(ctx, chunk))
 		}
-		failed = errors.Join(failed, n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
+		failed = errors.Join(failed, n.fillFromExport(ctx, n.FillFrom), n.fetchHashes(ctx, pick()))
 	}
 	jobs := slices.DeleteFunc(n.chunks(), func(chunk ledger.Span) bool { return !n.Bucket.Wants(chunk) })
 	if len(jobs) == 0 {

@@ -41,7 +41,7 @@ func (n *Node) Survey(ctx context.Context, from uint64) {
 // check checks a piece of the archive on the disk, and returns where to go on. The bucket has a slower scrub of its own.
 func (n *Node) check(position uint64) uint64 {
 	onDisk := n.Ledger.OnDisk()
-	for _, hole := range onDisk.Missing() {
+	for _, hole := range onDisk.NotOnDisk() {
 		if hole.First <= position && position < hole.End {
 			position = hole.End
 		}

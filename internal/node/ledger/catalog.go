@@ -54,6 +54,14 @@ func (f *file) held() []Span {
 	return without([]Span{f.span}, f.bad.list())
 }
 
+// notHeld returns the parts of some spans that none of some files gives.
+func notHeld(spans []Span, files []*file) []Span {
+	for i := 0; i < len(files) && len(spans) > 0; i++ {
+		spans = without(spans, files[i].held())
+	}
+	return spans
+}
+
 func (f *file) isSoundPack() bool { return f.isPack() && f.served.Load() && len(f.bad.list()) == 0 }
 
 // catalog lists the archive's files.
@@ -121,12 +129,10 @@ func (a *archive) change(segment uint64, do func()) {
 	} else if len(files) > 0 {
 		c.untidy[segment] = true
 	}
+	a.remotes.only.replace(whole, notHeld(a.remotes.spans.within(whole), files))
 	var lost []Span
 	if whole.End = min(whole.End, a.size.Load()); c.counting && whole.First < whole.End {
-		lacking := without([]Span{whole}, a.remotes.spans.within(whole))
-		for _, f := range files {
-			lacking = without(lacking, f.held())
-		}
+		lacking := notHeld(without([]Span{whole}, a.remotes.spans.within(whole)), files)
 		lost = without(lacking, a.holes.within(whole))
 		a.holes.replace(whole, lacking)
 	}

@@ -44,6 +44,7 @@ type remotes struct {
 	path   string
 	cache  remoteCache
 	spans  spanSet
+	only   spanSet // the part of spans that no file on the disk holds
 
 	mutex   sync.RWMutex
 	address string                 // of the bucket that gave them back
@@ -151,6 +152,29 @@ func (l *Ledger) UseBucket(b Bucket) {
 
 // Remote returns the positions of the remote packs, in ascending order. The result must not be changed.
 func (l *Ledger) Remote() []Span { return l.archive.remotes.spans.list() }
+
+// OnlyRemote returns the positions of the remote packs of which the disk has no whole copy. The result must not be changed.
+func (l *Ledger) OnlyRemote() []Span { return l.archive.segmentsAround(l.archive.remotes.only.list()) }
+
+// NotOnDisk returns the holes, and what no file holds of the remote packs.
+func (l *Ledger) NotOnDisk() []Span {
+	return union(l.archive.holes.list(), l.archive.remotes.only.list())
+}
+
+// RemoteAround returns what no file holds of the remote packs that reach into some spans.
+func (l *Ledger) RemoteAround(spans []Span) []Span {
+	only := l.archive.remotes.only.list()
+	return without(only, without(only, l.archive.segmentsAround(spans)))
+}
+
+// segmentsAround widens some spans to whole segments.
+func (a *archive) segmentsAround(spans []Span) []Span {
+	var whole spanSet
+	for _, s := range spans {
+		whole.set(Span{a.segment(a.segmentOf(s.First)).First, a.segment(a.segmentOf(s.End - 1)).End}, true)
+	}
+	return whole.list()
+}
 
 // IsRemote tells whether a position lies in a remote pack.
 func (l *Ledger) IsRemote(position uint64) bool { return l.archive.remotes.spans.has(position) }

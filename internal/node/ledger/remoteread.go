@@ -89,8 +89,9 @@ type remoteReader struct {
 }
 
 // remoteReader returns a reader of the remote pack of a position, or nil if there is none that this caller may wait for.
+// A whole copy on the disk comes first.
 func (l *Ledger) remoteReader(position uint64, ahead int) *remoteReader {
-	if p := l.archive.remoteAt(position); p != nil && !l.onDisk {
+	if p := l.archive.remoteAt(position); p != nil && !l.onDisk && len(l.archive.remotes.only.within(Span{p.Name.First, p.Name.End})) > 0 {
 		return &remoteReader{archive: l.archive, pack: p, cache: &l.archive.remotes.cache, ahead: ahead}
 	}
 	return nil

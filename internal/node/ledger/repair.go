@@ -37,6 +37,20 @@ func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
 	return l.failed()
 }
 
+// FillRemote is Fill for what only remote packs hold, while their bucket fails. They stay remote packs.
+func (l *Ledger) FillRemote(s *Stretch, size uint64, proof []merkle.Hash) error {
+	w, err := l.verify(s, size, proof)
+	if err = cmp.Or(err, l.failed()); err != nil {
+		return err
+	}
+	for _, span := range l.archive.remotes.only.within(Span{s.First, s.End()}) {
+		if err := l.archive.storeWindow(w, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // noteFilled saves a base after a hole has closed, if one is due. After a crash, packs in the holes of the last
 // base must be read again before they count.
 func (l *Ledger) noteFilled(span Span, bytes int) error {

@@ -56,10 +56,10 @@ func (l *Ledger) CanCheck(segment Span) bool {
 	return err == nil
 }
 
-// DiskSpace returns the free and the total bytes of the archive's disk, or zeros if they are unknown.
-func (l *Ledger) DiskSpace() (free, total uint64) {
-	usage, _ := l.archive.fs.GetDiskUsage(l.archive.dir)
-	return usage.AvailBytes, usage.TotalBytes
+// NearlyFull tells whether the archive's disk has less than a tenth free, and less than 16 GiB.
+func (l *Ledger) NearlyFull() bool {
+	usage, _ := l.archive.fs.GetDiskUsage(l.archive.dir) // It is zero if that is unknown.
+	return usage.AvailBytes < min(usage.TotalBytes/10, 16<<30)
 }
 
 // OpenPack checks the checksums of a pack on the disk, and returns its bytes. Damage becomes a hole.

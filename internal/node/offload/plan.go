@@ -11,12 +11,8 @@ import (
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
-const (
-	// maxExcess is how many whole segments may wait to be dropped before the node stops fetching more.
-	maxExcess = 4
-	// A disk is nearly full with less than a tenth of it free, and less than lowBytes.
-	lowBytes = 16 << 30
-)
+// maxExcess is how many whole segments may wait to be dropped before the node stops fetching more.
+const maxExcess = 4
 
 // plan is what one look over all segments has found.
 type plan struct {
@@ -124,18 +120,13 @@ func (k *Keeper) permit(j *job, asked bool) bool {
 		return j.action != ""
 	}
 	j.action = restore
-	return j.Holes && asked && !k.nearlyFull()
+	return j.Holes && asked && !k.Ledger.NearlyFull()
 }
 
 func (k *Keeper) release(s ledger.Segment, lost bool) {
 	if k.Ledger.Release(s.Span); lost {
 		k.Log.Warn("the bucket has lost or damaged a pack that this node had dropped; it will be fetched and uploaded again", "pack", s.Remote.Name)
 	}
-}
-
-func (k *Keeper) nearlyFull() bool {
-	free, total := k.Ledger.DiskSpace()
-	return free < min(total/10, lowBytes)
 }
 
 // Wants tells whether the node should ask its peers now for the holes in a span. It need not if its bucket is
@@ -155,5 +146,5 @@ func (k *Keeper) Wants(span ledger.Span) bool {
 	case s.End > p.dueBefore || p.excess < maxExcess || s.DiskBytes > 0:
 		return true
 	}
-	return !k.isPlentiful(s.Span) && !k.nearlyFull()
+	return !k.isPlentiful(s.Span) && !k.Ledger.NearlyFull()
 }

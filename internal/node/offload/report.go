@@ -16,7 +16,7 @@ func (k *Keeper) Unreachable() []ledger.Span {
 	if k == nil || k.probed.Load().err == nil {
 		return nil
 	}
-	return k.Ledger.Remote()
+	return k.Ledger.OnlyRemote()
 }
 
 // Status returns nil if there is no bucket.
@@ -40,7 +40,7 @@ func (k *Keeper) Check(causes *protocol.Causes) {
 		return
 	}
 	switch err, p := k.probed.Load().err, k.planned.Load(); {
-	case err != nil && len(k.Ledger.Remote()) > 0:
+	case err != nil && len(k.Ledger.OnlyRemote()) > 0:
 		causes.Add(protocol.CauseHistoryPartial, "it cannot read its old history, so remove no other node's data: %v", err)
 	case err != nil && !errors.Is(err, errUnasked):
 		causes.Add(protocol.CauseBucketFailing, "it uploads and drops no packs: %v", err)
