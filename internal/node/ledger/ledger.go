@@ -36,10 +36,11 @@ var ErrBeyond = errors.New("that is past the end of this node's ledger")
 // Ledger is one node's copy of the ledger.
 type Ledger struct {
 	*shared
-	onDisk bool // it reads no remote pack
+	onDisk bool              // it reads no remote pack
+	aside  func(wait func()) // makes each of its waits for the bucket; may be nil
 }
 
-// shared is all that a ledger has in common with the one that OnDisk returns.
+// shared is all that a ledger has in common with those that OnDisk and WaitingBy return.
 type shared struct {
 	options Options
 	log     *log

@@ -195,3 +195,8 @@ func (l *Ledger) HasSuspectPack(from uint64) bool {
 // OnDisk returns the same ledger for callers that must not wait for a bucket. For them the remote packs are holes,
 // though the ledger is still whole.
 func (l *Ledger) OnDisk() *Ledger { return &Ledger{shared: l.shared, onDisk: true} }
+
+// WaitingBy returns the same ledger for a caller that holds something which it must let go of while it waits for a bucket.
+func (l *Ledger) WaitingBy(aside func(wait func())) *Ledger {
+	return &Ledger{shared: l.shared, onDisk: l.onDisk, aside: aside}
+}

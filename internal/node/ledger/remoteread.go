@@ -86,13 +86,14 @@ type remoteReader struct {
 	cache *remoteCache
 	ahead int                   // how much it reads at least, when it needs a record
 	pace  func(bytes int) error // if set, the reader makes one pass, and keeps only what it read last
+	aside func(wait func())     // as in Ledger
 }
 
 // remoteReader returns a reader of the remote pack of a position, or nil if there is none that this caller may wait for.
 // A whole copy on the disk comes first.
 func (l *Ledger) remoteReader(position uint64, ahead int) *remoteReader {
 	if p := l.archive.remoteAt(position); p != nil && !l.onDisk && len(l.archive.remotes.only.within(Span{p.Name.First, p.Name.End})) > 0 {
-		return &remoteReader{archive: l.archive, pack: p, cache: &l.archive.remotes.cache, ahead: ahead}
+		return &remoteReader{archive: l.archive, pack: p, cache: &l.archive.remotes.cache, ahead: ahead, aside: l.aside}
 	}
 	return nil
 }
@@ -164,8 +165,11 @@ func (r *remoteReader) fetch(b []byte, offset int64) (n int, err error) {
 	if r.pace != nil {
 		err = r.pace(len(b))
 	}
-	if err == nil {
-		err = r.remotes.bucket.ReadPack(r.pack.Name, b, offset)
+	read := func() { err = r.remotes.bucket.ReadPack(r.pack.Name, b, offset) }
+	if err == nil && r.aside != nil {
+		r.aside(read)
+	} else if err == nil {
+		read()
 	}
 	if err != nil {
 		return 0, err

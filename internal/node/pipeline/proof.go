@@ -2,13 +2,14 @@ package pipeline
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
 
 // Prove returns a committed entry with its path to c's certificate.
-func (p *Pipeline) Prove(c *Committed, position uint64) (protocol.Inclusion, error) {
-	stored, path, err := p.Ledger.Prove(position, c.Size)
+func (c *Committed) Prove(l *ledger.Ledger, position uint64) (protocol.Inclusion, error) {
+	stored, path, err := l.Prove(position, c.Size)
 	return protocol.Inclusion{Position: position, Entry: stored, Path: path, Certificate: c.Certificate}, err
 }
 
@@ -27,7 +28,7 @@ func (p *Pipeline) Links(c *Committed) ([]entry.Link, error) {
 
 // ProveDirectory proves who the nodes are as of c, by the root entry that c ends with.
 func (p *Pipeline) ProveDirectory(c *Committed) (*protocol.DirectoryReply, error) {
-	root, err := p.Prove(c, c.Size-1)
+	root, err := c.Prove(p.Ledger, c.Size-1)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/feedindex"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -41,13 +42,13 @@ func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.Even
 		return reply, err
 	}
 	defer turn.end()
-	p := &page{Server: c.Server, call: call, reply: &reply, room: call.MaxBytes, withKeys: withKeys}
+	p := &page{Server: c.Server, ledger: c.Pipeline.Ledger.WaitingBy(turn.aside), call: call, reply: &reply, room: call.MaxBytes, withKeys: withKeys}
 	if call.Member != "" {
 		err = p.fillFeed(c.ctx, committed.Size)
 		return reply, err
 	}
-	if _, err = p.fill(min(committed.Size, call.From+uint64(call.Limit)), call.MaxBytes); err == nil {
-		reply.Proof, err = merkle.ProveRange(c.Pipeline.Ledger, call.From, reply.Next, committed.Size)
+	if err = p.fillAll(c.ctx, min(committed.Size, call.From+uint64(call.Limit))); err == nil {
+		reply.Proof, err = merkle.ProveRange(p.ledger, call.From, reply.Next, committed.Size)
 	}
 	return reply, err
 }
@@ -55,11 +56,12 @@ func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.Even
 // page is a reply while it is filled.
 type page struct {
 	*Server
-	call  protocol.Events
-	reply *protocol.EventsReply
-	names []string // of the member whose feed it is
-	feed  *feedindex.Feed
-	room  int // bytes
+	ledger *ledger.Ledger
+	call   protocol.Events
+	reply  *protocol.EventsReply
+	names  []string // of the member whose feed it is
+	feed   *feedindex.Feed
+	room   int // bytes
 
 	witness *trade.Witness
 
@@ -73,7 +75,7 @@ type page struct {
 const maxReplayed = 1 << 15
 
 const (
-	// bucketTime ends a page that has moved on, and would have to read the bucket again. Others' receipts wait for its turn too.
+	// bucketTime ends a page that has moved on, and would have to read the bucket again. Its caller waits only so long.
 	bucketTime = turnWait / 2
 	// bucketStepBytes is how much of a remote pack is read between two looks at the time. One request brings it.
 	bucketStepBytes = 128 << 10
@@ -87,7 +89,7 @@ func (p *page) isFull() bool {
 // as the largest page holds, however few of those entries it selects.
 func (p *page) fillFeed(ctx context.Context, size uint64) error {
 	view := p.Pipeline.State.View()
-	p.names, p.witness = namesOf(view.Roster(), p.call.Member), p.witnessOf(view)
+	p.names, p.witness = namesOf(view.Roster(), p.call.Member), p.Pipeline.State.Witness(view, p.ledger)
 	view.Release()
 	if p.feed = p.Feeds.Feed(p.names); p.witness != nil {
 		p.witness.WriteAt = untilDone(ctx, p.witness.WriteAt)
@@ -98,14 +100,10 @@ func (p *page) fillFeed(ctx context.Context, size uint64) error {
 		if p.reply.Next = min(first, size); first >= size {
 			break
 		}
-		step := bytes
-		if l := p.Pipeline.Ledger; l.IsRemote(first) {
-			if first > p.call.From && time.Since(began) >= bucketTime {
-				break
-			}
-			end, step = min(end, first-first%l.SegmentEntries()+l.SegmentEntries()), min(bytes, bucketStepBytes)
+		if p.isOverdue(began) {
+			break
 		}
-		read, err := p.fill(min(end, size, first+entries), step)
+		read, err := p.fill(min(end, size, first+entries), bytes)
 		if err != nil && p.reply.Next == p.call.From {
 			return err
 		} else if err != nil {
@@ -116,7 +114,25 @@ func (p *page) fillFeed(ctx context.Context, size uint64) error {
 	return ctx.Err()
 }
 
+// fillAll adds every entry up to end, or as many as there is room and time for.
+func (p *page) fillAll(ctx context.Context, end uint64) error {
+	for began := time.Now(); ctx.Err() == nil; {
+		from := p.reply.Next
+		if _, err := p.fill(end, p.room); from == p.call.From && err != nil {
+			return err
+		} else if err != nil || !p.ledger.IsRemote(from) || p.reply.Next == from || p.reply.Next >= end || p.isFull() || p.isOverdue(began) {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (p *page) isOverdue(began time.Time) bool {
+	return p.reply.Next > p.call.From && p.ledger.IsRemote(p.reply.Next) && time.Since(began) >= bucketTime
+}
+
 // fill moves the reply on towards end, by about maxBytes at most, and adds the entries that the call selects.
+// In a remote pack it goes only one step.
 func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
 	if lost, found := p.lossAfter(p.reply.Next); found {
 		if lost.First <= p.reply.Next {
@@ -124,7 +140,14 @@ func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
 		}
 		end = min(end, lost.First) // The ledger would leave out the request that the loss cuts short.
 	}
-	entries, err := p.Pipeline.Ledger.Read(p.reply.Next, end, maxBytes)
+	length := p.ledger.SegmentEntries()
+	if nextPack := p.reply.Next/length*length + length; p.ledger.IsRemote(nextPack) {
+		end = min(end, nextPack)
+	}
+	if p.ledger.IsRemote(p.reply.Next) {
+		maxBytes = min(maxBytes, bucketStepBytes)
+	}
+	entries, err := p.ledger.Read(p.reply.Next, end, maxBytes)
 	for ; err == nil && len(entries) > 0 && p.reply.Next < end && !p.isFull(); entries = entries[1:] { // the ledger reads whole units
 		if err = p.consider(entries[0]); err == nil {
 			p.reply.Next, bytes = p.reply.Next+1, bytes+len(entries[0])
@@ -136,7 +159,7 @@ func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
 func (p *page) consider(stored []byte) (err error) {
 	reply, position := p.reply, p.reply.Next
 	if p.withKeys && (position == p.call.From || position != p.keyKnown || entry.UnitLength(stored) > 0) {
-		if p.key, err = p.keyOf(position, stored); err != nil {
+		if p.key, err = p.keyOf(p.ledger, position, stored); err != nil {
 			return err
 		}
 	}
@@ -181,10 +204,6 @@ func namesOf(roster *governance.Roster, member string) []string {
 	return append(roster.Predecessors(member), member)
 }
 
-func (s *Server) witnessOf(view state.View) *trade.Witness {
-	return s.Pipeline.State.Witness(view, s.Pipeline.Ledger)
-}
-
 // untilDone ends the replay of a bill's past once the caller has gone.
 func untilDone(ctx context.Context, read trade.WriteAt) trade.WriteAt {
 	return func(position uint64) (string, entry.Write, error) {
@@ -219,7 +238,7 @@ func concerns(rows newestRows, witness *trade.Witness, names []string, position 
 
 // keyOf returns the number of the key that signed the entry at a position, or 0 if it is no write.
 // Only the first entry of a request names the key, so it looks back for that.
-func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
+func (s *Server) keyOf(l *ledger.Ledger, position uint64, stored []byte) (uint32, error) {
 	if entry.KindOf(stored) != entry.KindWrite {
 		return 0, nil
 	}
@@ -231,14 +250,14 @@ func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 			}
 		}
 		from := end - min(end, step)
-		read, err := s.Pipeline.Ledger.Read(from, end, math.MaxInt)
+		read, err := l.Read(from, end, math.MaxInt)
 		if err != nil || uint64(len(read)) < end-from {
 			// The request may begin after the hole, so a shorter step may still find it.
 			from = end - 1
 			if lost, found := s.lossAfter(from); found && lost.First <= from {
 				return protocol.UnknownKey, nil
 			}
-			if read, err = s.Pipeline.Ledger.Read(from, end, math.MaxInt); err != nil {
+			if read, err = l.Read(from, end, math.MaxInt); err != nil {
 				return 0, err
 			}
 		}

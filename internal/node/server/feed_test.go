@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func TestAPageOfAFeedWaitsOnlySoLongForABucketAndAlwaysMovesOn(t *testing.T) {
 		s := serverWithRemotePacks(t)
 		size := s.Pipeline.Ledger.Size()
 		read := func(ctx context.Context, from uint64) (next uint64, took time.Duration, err error) {
-			p := &page{Server: s, reply: &protocol.EventsReply{}, room: protocol.MaxEntriesBytes}
+			p := &page{Server: s, ledger: s.Pipeline.Ledger, reply: &protocol.EventsReply{}, room: protocol.MaxEntriesBytes}
 			p.call.Entries, p.reply.Next = protocol.Entries{From: from, Member: "bank1", Limit: protocol.MaxEntries}, from
 			began := time.Now()
 			err = p.fillFeed(ctx, size)
@@ -84,6 +85,60 @@ func TestAPageOfAFeedWaitsOnlySoLongForABucketAndAlwaysMovesOn(t *testing.T) {
 				t.Fatalf("the page from %d ends at %d after %v (%v)", from, next, took, err)
 			}
 			from = next
+		}
+	})
+}
+
+// exportPage reads a page of all entries, in a turn.
+func exportPage(ctx context.Context, s *Server, held turn, from uint64) (next uint64, err error) {
+	defer held.end()
+	p := &page{Server: s, ledger: s.Pipeline.Ledger.WaitingBy(held.aside), reply: &protocol.EventsReply{}, room: protocol.MaxEntriesBytes}
+	p.call.Entries, p.reply.Next = protocol.Entries{From: from, Limit: protocol.MaxEntries}, from
+	err = p.fillAll(ctx, p.ledger.Size())
+	return p.reply.Next, err
+}
+
+func TestExportsFromASlowBucketHoldUpNobodyElseAndEndTheirPagesInTime(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var exports sync.WaitGroup
+		s, lane := serverWithRemotePacks(t), newTurns(1, 2)
+		for _, party := range []string{"a", "b"} {
+			exports.Go(func() {
+				for from := uint64(0); from < s.Pipeline.Ledger.Size(); {
+					began := time.Now()
+					next, err := exportPage(t.Context(), s, must(lane.take(t.Context(), party, began.Add(turnWait))), from)
+					if err != nil || next <= from || time.Since(began) >= turnWait {
+						t.Errorf("the page from %d ends at %d after %v (%v)", from, next, time.Since(began), err)
+						return
+					}
+					from = next
+				}
+			})
+		}
+		for range 20 {
+			time.Sleep(33 * time.Millisecond)
+			if held, err := lane.take(t.Context(), "c", time.Now().Add(time.Millisecond)); err != nil {
+				t.Errorf("a third party gets %v", err)
+			} else {
+				held.end()
+			}
+		}
+		exports.Wait()
+	})
+}
+
+func TestATurnThatHasSteppedAsideWaitsForASlotAgain(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		lane, began := newTurns(1, 1), time.Now()
+		held := must(lane.take(t.Context(), "a", began))
+		held.aside(func() {
+			if _, err := lane.take(t.Context(), "a", began); err == nil {
+				t.Error("its own party gets a further turn meanwhile")
+			}
+			time.AfterFunc(time.Second, must(lane.take(t.Context(), "b", began)).end)
+		})
+		if held.end(); time.Since(began) != time.Second || lane.taken != 0 {
+			t.Errorf("it went on after %v, and %d slots stay taken", time.Since(began), lane.taken)
 		}
 	})
 }

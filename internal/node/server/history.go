@@ -62,15 +62,16 @@ func (c *session) receipt(call *protocol.Receipt) (protocol.Body, error) {
 		return nil, err
 	}
 	defer turn.end()
-	inclusion, err := c.Pipeline.Prove(committed, call.Position)
+	l := c.Pipeline.Ledger.WaitingBy(turn.aside)
+	inclusion, err := committed.Prove(l, call.Position)
 	if lost, found := c.lossAfter(call.Position); err != nil && found && lost.First <= call.Position {
 		return nil, protocol.AcceptedLoss(lost, lost.End)
 	}
 	if err == nil && call.Key {
-		inclusion.Key, err = c.keyOf(call.Position, inclusion.Entry)
+		inclusion.Key, err = c.keyOf(l, call.Position, inclusion.Entry)
 	}
 	if err == nil {
-		err = c.confineReceipt(call, inclusion.Entry)
+		err = c.confineReceipt(l, call, inclusion.Entry)
 	}
 	return protocol.JSON(inclusion), err
 }
@@ -95,6 +96,6 @@ func (c *session) consistency(call *protocol.Consistency) (protocol.Body, error)
 		return nil, err
 	}
 	defer turn.end()
-	proof, err := merkle.ProveConsistency(c.Pipeline.Ledger, call.OldSize, newSize)
+	proof, err := merkle.ProveConsistency(c.Pipeline.Ledger.WaitingBy(turn.aside), call.OldSize, newSize)
 	return protocol.JSON(protocol.ConsistencyReply{Proof: proof, Certificate: committed.Certificate}), err
 }

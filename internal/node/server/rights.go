@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -122,9 +123,9 @@ func confined(member string) error {
 
 // confineReceipt is confine for a receipt, which only its entry can decide. A member that has left gets those
 // of its own feed, and the history of a bill or credit that it names.
-func (c *session) confineReceipt(call *protocol.Receipt, stored []byte) error {
+func (c *session) confineReceipt(l *ledger.Ledger, call *protocol.Receipt, stored []byte) error {
 	view := c.Pipeline.State.View()
-	now, witness := c.rightsUnder(view.Roster()), c.witnessOf(view)
+	now, witness := c.rightsUnder(view.Roster()), c.Pipeline.State.Witness(view, l)
 	view.Release()
 	if !now.left || isEventOf(call.Document, stored) {
 		return nil

@@ -25,6 +25,8 @@ type turns struct {
 	mu       sync.Mutex
 	taken    int
 	accounts map[string]*account // by party
+	// returning is the calls that have stepped aside, and want a slot again. They go first, in order.
+	returning []chan struct{}
 	// level is the use of the party that went last. Every party counts as having used that much, so none saves up.
 	level time.Duration
 }
@@ -44,7 +46,7 @@ func newTurns(each, all int) *turns {
 	return &turns{each: each, all: all, accounts: map[string]*account{}}
 }
 
-// turn is a slot that a party holds. Until it ends, its holder may wait for nothing but the disk.
+// turn is a slot that a party holds. Until it ends, its holder may wait for nothing but the disk, unless it steps aside.
 type turn struct {
 	turns   *turns
 	account *account
@@ -106,6 +108,25 @@ func (u turn) end() {
 	u.turns.vacate(u.account)
 }
 
+// aside lets other parties use the slot during a wait. The turn still counts against its own party, which bounds how many calls wait.
+func (u turn) aside(wait func()) {
+	t := u.turns
+	t.mu.Lock()
+	t.passOn()
+	t.mu.Unlock()
+	wait()
+	granted := make(chan struct{})
+	t.mu.Lock()
+	if t.taken < t.all {
+		t.taken++
+		close(granted)
+	} else {
+		t.returning = append(t.returning, granted)
+	}
+	t.mu.Unlock()
+	<-granted
+}
+
 func (t *turns) hasSlotFor(a *account) bool { return t.taken < t.all && a.taken < t.each }
 
 func (t *turns) occupy(a *account) {
@@ -114,7 +135,18 @@ func (t *turns) occupy(a *account) {
 }
 
 func (t *turns) vacate(a *account) {
-	t.taken, a.taken = t.taken-1, a.taken-1
+	a.taken--
+	t.passOn()
+}
+
+// passOn gives up one of the slots that all parties share.
+func (t *turns) passOn() {
+	if len(t.returning) > 0 {
+		close(t.returning[0])
+		t.returning = t.returning[1:]
+		return
+	}
+	t.taken--
 	var next *account
 	for _, other := range t.accounts {
 		if other.waiting.Len() > 0 && t.hasSlotFor(other) && (next == nil || t.goesBefore(other, next)) {

@@ -4,8 +4,13 @@
 
 **How it showed.** Buckets gave 40 KB a second while two parties exported. A third party's receipts took up to 6.5 s, where 0.4.0 took 1.7 s. Writes were not delayed.
 
-**Cause.** Since [an earlier fix](field4-narrow-line-uploads-nothing.md), a read goes on while it moves. By the code, it keeps its caller's turn meanwhile, and two parties can take all the turns.
+**Cause.** Since [an earlier fix](field4-narrow-line-uploads-nothing.md), a read goes on while it moves. It kept its caller's turn meanwhile, and two parties can take all the turns. A page of an export also had no limit of time, so it read megabytes at that pace.
 
-**Why it is open.** A call would have to give its turn back while it waits for a bucket, which has not been tried. The earlier fix stays, since without it a narrow line uploads nothing.
+**Fix.** Receipts, proofs and pages step aside for each read of the bucket, and get a slot again before they go on. The turn still counts against its own party, so the waiting calls and their memory stay bounded.
+An export's page ends after 500 ms in a bucket, as a feed's does.
 
-**Test.** `scripts/known-issues sto5-trickling-bucket-holds-receipts` is expected to fail.
+**Rejected.** A lane of its own for remote positions would miss the page that begins on the disk and then needs a bill's past from the bucket.
+
+**Cost.** An export from a slow bucket takes more pages. Every party may now have its pages in memory at once.
+
+**Test.** `TestExportsFromASlowBucketHoldUpNobodyElseAndEndTheirPagesInTime` fails if either half of the fix is taken out.
