@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
 )
 
@@ -47,7 +48,7 @@ type Filled struct {
 // auditor's export. It changes nothing that the node holds, and stores nothing that does not match the node's own tree.
 func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
 	n, release, err := holdStopped(dir)
-	if errors.Is(err, errRunning) {
+	if errors.Is(err, nodedir.ErrRunning) {
 		return filled, fmt.Errorf("%w. Or put the export at %s, where the node finds it by itself", err, filepath.Join(dir, exportFolder))
 	} else if err != nil {
 		return filled, err

@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -21,17 +19,14 @@ func TestANodeThatCannotOpenItsLock(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer network.Close()
-	known.Bug(t, "read-only-disk-called-running", func() error {
-		dir := network.NodeDir("n1")
-		if err := os.Mkdir(filepath.Join(dir, nodedir.LockFile), 0o700); err != nil {
-			return err
+	dir := network.NodeDir("n1")
+	if err := os.Mkdir(filepath.Join(dir, nodedir.LockFile), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	_, filling := node.Fill(patient(t), dir, t.TempDir())
+	for _, err := range []error{node.Run(patient(t), dir, node.Options{}), filling} {
+		if said := fmt.Sprint(err); !strings.Contains(said, nodedir.LockFile) || strings.Contains(said, "seems to be running") {
+			t.Errorf("it says: %s", said)
 		}
-		switch said := fmt.Sprint(node.Run(patient(t), dir, node.Options{})); {
-		case !strings.Contains(said, nodedir.LockFile):
-			return errors.New("the start does not name the lock: " + said)
-		case strings.Contains(said, "seems to be running"):
-			return known.Symptom("%s", said)
-		}
-		return nil
-	})
+	}
 }

@@ -8,7 +8,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -100,7 +99,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	lock, err := home.Lock()
 	if err != nil {
-		return fmt.Errorf("node %s seems to be running already: %w", home.Settings.Name, err)
+		return err
 	}
 	defer lock.Close()
 

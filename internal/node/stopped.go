@@ -12,8 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/node/platform"
 )
 
-var errRunning = errors.New("seems to be running: stop it first")
-
 // holdStopped readies the node whose folder is dir for a command that opens its data folder, and keeps it from
 // starting until release is called. As a start does, it changes nothing unless the members have accepted this release.
 func holdStopped(dir string) (_ *node, release func() error, err error) {
@@ -23,7 +21,7 @@ func holdStopped(dir string) (_ *node, release func() error, err error) {
 	}
 	lock, err := home.Lock()
 	if err != nil {
-		return nil, nil, fmt.Errorf("node %s %w (%w)", home.Settings.Name, errRunning, err)
+		return nil, nil, err
 	}
 	n := &node{Options: Options{FS: vfs.Default}, home: home}
 	if n.counter, err = platform.OpenNodeCounter(n.FS, home.Genesis, home); err != nil {

@@ -39,7 +39,18 @@ const LockFile = "lock"
 
 // Lock keeps every other process from using the node's folder, until the result is closed. It never waits.
 // It is a POSIX record lock, and not that of package files, since a running node of any release must be kept out.
-func (n *Node) Lock() (io.Closer, error) { return vfs.Default.Lock(n.path(LockFile)) }
+func (n *Node) Lock() (io.Closer, error) {
+	lock, err := vfs.Default.Lock(n.path(LockFile))
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
+		return nil, fmt.Errorf("the folder of node %s cannot be written to: %w", n.Settings.Name, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("node %s %w (%w)", n.Settings.Name, ErrRunning, err)
+	}
+	return lock, nil
+}
+
+// ErrRunning means that a node's lock is taken.
+var ErrRunning = errors.New("seems to be running already: stop it first")
 
 const (
 	settingsFile   = "node.json"
