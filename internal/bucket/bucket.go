@@ -83,7 +83,7 @@ func (b *Bucket) List(ctx context.Context, folder string) (objects []Object, err
 	defer stop()
 	prefix := b.prefix + folder + "/"
 	for listed := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-		if moved(); listed.Err != nil {
+		if moved(0); listed.Err != nil {
 			return nil, b.explain(ctx, listed.Err)
 		}
 		objects = append(objects, Object{strings.TrimPrefix(listed.Key, prefix), listed.Size})
@@ -161,8 +161,15 @@ func (b *Bucket) explain(ctx context.Context, err error) error {
 	switch answer := minio.ToErrorResponse(err); {
 	case answer.Code == minio.NoSuchBucket:
 		return errors.New("the bucket does not exist: create it, or correct its url")
+	case answer.Code == "RequestTimeTooSkewed":
+		return fmt.Errorf("the bucket refuses the time of the request (%q): correct the clock of this machine, or of the bucket's server", answer.Code)
+	case answer.Code == "InvalidObjectState":
+		return fmt.Errorf("the bucket has archived the object (%q): restore it to a storage class that can be read at once", answer.Code)
 	case answer.StatusCode == http.StatusForbidden, answer.Code == "ExpiredToken":
 		b.credentials.Expire() // Their file may have new ones by the next call.
+		if trouble := troubleWithNamedFile(); trouble != nil {
+			return fmt.Errorf("the bucket refuses the request (%.60q), and the file of credentials gives no keys (%s): %s", answer.Code, trouble.Error(), whereCredentialsGo)
+		}
 		return fmt.Errorf("the bucket refuses the credentials (%.60q): check what they allow, or %s", answer.Code, whereCredentialsGo)
 	}
 	return fmt.Errorf("the bucket fails: %.300q", err.Error())

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestARefusalThatIsNotOfTheCredentials(t *testing.T) {
@@ -14,14 +12,8 @@ func TestARefusalThatIsNotOfTheCredentials(t *testing.T) {
 		b := behind(t, func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusForbidden)
 		})
-		known.Bug(t, "bucket-refusals-blame-credentials", func() error {
-			switch said := fmt.Sprint(b.Read(t.Context(), "packs/a", make([]byte, 1), 0)); {
-			case !strings.Contains(said, code):
-				return fmt.Errorf("the read does not name %s: %s", code, said)
-			case strings.Contains(said, "refuses the credentials"):
-				return known.Symptom("%s", said)
-			}
-			return nil
-		})
+		if said := fmt.Sprint(b.Read(t.Context(), "packs/a", make([]byte, 1), 0)); !strings.Contains(said, code) || strings.Contains(said, "credentials") {
+			t.Errorf("%s gives: %s", code, said)
+		}
 	}
 }

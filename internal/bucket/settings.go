@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -39,14 +38,4 @@ func (s Settings) parse() (server *url.URL, name string, err error) {
 		return nil, "", fmt.Errorf("a bucket's url is https://HOST/BUCKET, with nothing after the bucket's name: %w", err)
 	}
 	return server, name, nil
-}
-
-const whereCredentialsGo = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a file of credentials in AWS_SHARED_CREDENTIALS_FILE"
-
-func (s Settings) credentials() *credentials.Credentials {
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if s.Role {
-		sources = append(sources, &credentials.IAM{})
-	}
-	return credentials.NewChainCredentials(sources)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -14,6 +15,9 @@ import (
 
 // maxErrorBytes is how much is read of an answer that should hold an S3 error.
 const maxErrorBytes = 64 << 10
+
+// longestDrain is what the slowest line takes for the most that buffers are thought to hold.
+const longestDrain = 2 * partBytes / slowestBytes * time.Second
 
 var errNotFromS3 = errors.New("a proxy or another server has answered 404 in the bucket's place")
 
@@ -24,11 +28,21 @@ type transport struct{ http.RoundTripper }
 // movedKey leads from a context of whileTransferring to the function that keeps it alive.
 type movedKey struct{}
 
-// whileMoving returns a context that ends once moved has not been called for some time.
-func whileMoving(ctx context.Context, silence time.Duration) (_ context.Context, moved, stop func()) {
+// whileMoving returns a context that ends once moved has not been called for some time. Bytes that are said to be sent may still
+// lie in buffers, so the silence begins only when the slowest line would have carried them.
+func whileMoving(ctx context.Context, silence time.Duration) (_ context.Context, moved func(sent int), stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(silence, func() { cancel(errSlow) })
-	return ctx, func() { timer.Reset(silence) }, func() { timer.Stop(); cancel(nil) }
+	var mutex sync.Mutex
+	var drainedAt time.Time
+	moved = func(sent int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		draining := min(max(0, time.Until(drainedAt))+time.Duration(sent)*time.Second/slowestBytes, longestDrain)
+		drainedAt = time.Now().Add(draining)
+		timer.Reset(draining + silence)
+	}
+	return ctx, moved, func() { timer.Stop(); cancel(nil) }
 }
 
 // whileTransferring returns a context that ends once its requests have moved no byte for some time, or only trickle.
@@ -39,7 +53,7 @@ func whileTransferring(ctx context.Context, silence time.Duration, size int64) (
 }
 
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	moved, watched := request.Context().Value(movedKey{}).(func())
+	moved, watched := request.Context().Value(movedKey{}).(func(int))
 	if !watched {
 		return t.RoundTripper.RoundTrip(request)
 	}
@@ -53,7 +67,7 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if answer.StatusCode == http.StatusNotFound {
 		return checkNotFound(answer)
 	}
-	answer.Body = watchedBody{answer.Body, moved}
+	answer.Body = watchedBody{answer.Body, func(int) { moved(0) }}
 	return answer, nil
 }
 
@@ -74,10 +88,11 @@ func checkNotFound(answer *http.Response) (*http.Response, error) {
 
 type watchedBody struct {
 	io.ReadCloser
-	moved func()
+	moved func(bytes int)
 }
 
 func (w watchedBody) Read(data []byte) (int, error) {
-	defer w.moved()
-	return w.ReadCloser.Read(data)
+	n, err := w.ReadCloser.Read(data)
+	w.moved(n)
+	return n, err
 }

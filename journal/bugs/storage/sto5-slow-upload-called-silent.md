@@ -6,6 +6,8 @@
 
 **Cause.** By the code, buffers take most of a part of 5 MiB at once. [The transport](field4-narrow-line-uploads-nothing.md) then sees no byte move for 30 s while the line drains them.
 
-**Why it is open.** The wait for a part's answer must allow for the bytes that may still be in buffers. That has not been tried. The pack stays on the disk meanwhile.
+**Fix.** The silence begins only when the slowest line that is allowed, of 32 KiB a second, would have carried the bytes that were handed over.
 
-**Test.** `scripts/known-issues sto5-slow-upload-called-silent` is expected to fail.
+**Cost.** A part that is swallowed whole fails after 3 to 6 minutes, and not 30 s. If the bucket fails its probes too, the keeper ends the upload at once, as before.
+
+**Test.** `TestAnUploadIsNotSilentWhileBuffersDrain` fails without the allowance.
