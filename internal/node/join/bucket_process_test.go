@@ -124,7 +124,7 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.checkHolds("n3")
 
 	t.Log("an export stands in while no bucket works")
-	c.checkExportStandsIn(server, buckets, "n4", "n2")
+	c.checkExportStandsIn(server, buckets, "n2")
 	c.awaitDropped(left...)
 
 	t.Log("a node that is to keep all again takes it back")
