@@ -4,14 +4,11 @@
 
 | bug | cause, as the tester read it |
 |---|---|
-| `disk4-dead-bucket-hides-returned-history` | A remote pack is never a hole while its bucket is down, so nothing fills it. The node reads it from the bucket even if the disk has a copy. |
-| `lead4-root-copied-pack-stops-next-start` | Opening the ledger fails on a pack that it may not open, where a running node only logs that. |
 | `lead4-old-enlistments-halt-ledger` | An enlistment names only the ledger, so one of any earlier start counts. |
 | `sdk4-profile-on-share-stalls-writes` | The client stores its session on the link's read loop, so replies cannot share a visit to the disk. |
 | `field4-slow-hsm-signs-for-every-node` | The HSM signs a new certificate for each connection, and the client dials every node. |
 | `sdk5-hung-governance-hsm-stalls-trade` | Both keys share two places for signers, and two votes hold them. |
 | `field4-hsm-needs-four-rw-sessions` | `logIn` always opens four read-write sessions, and gives up if one is refused. |
 | `field4-hsm-bit-string-point` | `session.public` knows only an octet string. |
-| `field4-credentials-file-cuts-secret` | The library's parser takes `#` and `;` for the start of a comment. |
 | `trade4-inherited-credit-takes-no-bill` | `lockBill` wants the holder to be the beneficiary by name, and no new bill can get into a leaver's name. |
 | `trade4-rotation-drops-limits` | A change of controls empties the limits of every revoked key. |

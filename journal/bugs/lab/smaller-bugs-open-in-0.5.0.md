@@ -9,8 +9,6 @@
 | `hung-profile-hides-new-nodes` | While its profile's disk hangs, a client learns of no further nodes, and `Close` does not return. | `network.learn` writes `network.json` under the lock that each later directory needs, on goroutines that `Close` waits for. |
 | `space-after-pin-costs-a-try` | The token calls the right PIN wrong if a space follows it in the file. | `readPIN` trims only the line's end. A PIN may really end in a space, so trimming more is not plainly right. |
 | `bulk-issue-holds-every-bill` | An issue of 400,000 bills took 2.7 GB. | `Source.Read` returns one list of all items, and `Issue` hangs each outcome on its item. |
-| `bucket-refusals-blame-credentials` | `RequestTimeTooSkewed` and `InvalidObjectState` both give "the bucket refuses the credentials". | `Bucket.explain` says so of every 403. |
-| `read-only-disk-called-running` | The node "seems to be running". | `node.Run` says so of any failure to take the lock. `holdStopped` and a recovery's signer have the same message. |
 | `feed-hints-at-void-position` | With a base of 5 entries, a running feed prints "use --from 7", and then the refusal with the right cursor. | `printFeed` prints its hint whatever the error. |
 | `stranded-client-not-told-of-seeds` | The client says only that no leader is in reach. | It cannot tell retired nodes from ones that are down, and its error names no remedy. |
 | `leavers-preview-says-not-now` | A leaver's write is refused as a conflict, and its preview says "not now". | The preview fetches the entry that has used the version, which a leaver may not read. That refusal is softened as a revoked key's is. A preview of a record meets the same. |
@@ -18,8 +16,6 @@
 **What the tests leave out.**
 
 - No disk hangs in the first test. It holds the lock that a hung write would hold, and shows nothing if it leaves that lock free.
-- A folder in the place of the lock's file stands in for the read-only disk.
-- A mock gives the bucket's two answers.
 - The leaver's test compares the SDK's errors, which the gateway turns into 503 and 409.
 - The bulk test issues 1,000 bills, and finds 1.7 to 1.8 kB of live heap for each. One run of 12,000, weighed while it went on, gave the same.
   That makes 0.7 GB for 400,000, and about twice that with the collector's room. The rest of the 2.7 GB is not explained, and the large run was not repeated.
