@@ -20,13 +20,14 @@ const (
 
 // question is a call that changes nothing, and so may be put to one node after another.
 type question struct {
-	kind  protocol.Kind
-	body  protocol.Body
-	node  string        // the only node to ask; empty for any
-	fresh bool          // best put to the entry node; otherwise to the nearest follower
-	wait  time.Duration // how long the node may rightly take
-	avoid []string      // nodes to ask last
-	seat  *seat         // if it is one of two that a crossCheck asks
+	kind   protocol.Kind
+	body   protocol.Body
+	node   string        // the only node to ask; empty for any
+	fresh  bool          // best put to the entry node; otherwise to the nearest follower
+	wait   time.Duration // how long the node may rightly take
+	avoid  []string      // nodes to ask last
+	seat   *seat         // if it is one of two that a crossCheck asks
+	flight *flight       // if it is a second copy of refused writes
 
 	order    *receipt.Trust // if set, the question ends when Client.Order is another; see inOneEra
 	deadline time.Duration  // by Client.elapsed; 0 if the context has one
@@ -170,16 +171,17 @@ func (c *Client) attempt(ctx context.Context, q *question, l *link, tried []*nod
 	due := c.elapsed() + q.wait
 	copies := seconds{first: l.node, began: due, next: due + readPatience + l.roundTrip}
 	defer copies.forget()
-	number, err := l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0})
+	number, err := q.send(l, box)
 	for err == nil {
 		select {
 		case a := <-box:
 			if !a.reminder {
 				c.boxes.Put(box)
+				q.traceAnswer(l, a)
 				return l, a.body, a.err
 			}
 		case other := <-copies.answers:
-			if copies.take(other) {
+			if q.traceAnswer(other.link, other.answer); copies.take(other) {
 				l.forget(number)
 				return other.link, other.answer.body, other.answer.err
 			}

@@ -22,7 +22,7 @@ var checkers = sync.Pool{New: func() any { return new(merkle.Checker) }}
 func (f *flight) answered(a answer) {
 	switch {
 	case a.err != nil:
-		f.failed(a.err, false)
+		f.conclude(nil, nil, a.err)
 	case len(f.Writes) > inlineWrites:
 		f.writer.client.background.Go(func() { f.receive(a) })
 	case a.crowded && f.writer.helpers.offer(reply{f, a}):
@@ -59,7 +59,7 @@ func (f *flight) check(a answer, room []protocol.Result) (saved []Saved, reply p
 }
 
 func (f *flight) conclude(saved []Saved, reply *protocol.WriteReply, err error) {
-	if err != nil {
+	if f.traceAnswer(f.link.node, reply, err); err != nil {
 		f.failed(err, false)
 	} else {
 		f.settle(reply, saved)

@@ -104,7 +104,7 @@ func (f *flight) askAgain() *protocol.WriteReply {
 	}
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
-	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true}
+	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true, flight: f}
 	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, word[*protocol.WriteReply]{f.link, first})
 	if err != nil {
 		return nil

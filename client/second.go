@@ -73,7 +73,7 @@ func (s *seconds) add(q *question, tried []*node) {
 	if l := c.network.choose(q, asked); l != nil {
 		another := &second{link: l, sent: now, answers: s.answers}
 		var err error
-		if another.number, err = l.send(q.kind, q.body, openCall{waiter: another, patient: q.wait > 0}); err == nil {
+		if another.number, err = q.send(l, another); err == nil {
 			s.open = append(s.open, another)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/attempts"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -42,6 +43,7 @@ type submission struct {
 	ctx     context.Context
 	done    func(index int, saved *Saved, err error)
 	signed  *entry.Request // of its one write, if that comes from a draft
+	log     *attempts.Log  // or nil
 	unwatch func() bool    // guarded by writer.mu
 }
 
@@ -87,7 +89,7 @@ func (c *Client) Submit(ctx context.Context, writes []entry.Write, done func(ind
 
 func (c *Client) submit(s *submission, writes []entry.Write) {
 	_, bounded := s.ctx.Deadline()
-	s.Owner, s.Timed = s, !bounded
+	s.Owner, s.Timed, s.log = s, !bounded, attempts.Of(s.ctx)
 	s.Grow(len(writes))
 	size := 0
 	for i := range writes {

@@ -207,6 +207,7 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 			next.Owner, writes = f, writes-len(f.Writes)
 			f.link.load += f.wireBytes()
 			f.link.node.owed.Add(1)
+			f.traceSent(f.link.node)
 			if f.signsApart() {
 				w.client.background.Go(func() { send([]*outbox.Flight{next}) })
 			} else {
@@ -285,7 +286,14 @@ func (w *writer) redirect(entry *node, lost []*node) {
 		w.box.Unroute()
 		return
 	}
-	w.box.Route(w.client.elapsed(), entry.distant.Load(), func(f *outbox.Flight) bool { return slices.Contains(lost, f.Owner.(*flight).link.node) })
+	w.box.Route(w.client.elapsed(), entry.distant.Load(), func(flying *outbox.Flight) bool {
+		f := flying.Owner.(*flight)
+		recalled := slices.Contains(lost, f.link.node)
+		if recalled {
+			f.traceRecall()
+		}
+		return recalled
+	})
 	w.resumedAt.Store(int64(w.box.ResumedAt()))
 	w.holdup = nil
 	w.rouse()

@@ -93,6 +93,7 @@ type Report struct {
 	WorstAbleWait time.Duration `json:"worst_able_wait_ns"`
 	WorstAbleWhen string        `json:"worst_able_when"`
 	Outages       []Outage      `json:"outages,omitempty"`
+	Slow          []SlowWrite   `json:"slow,omitempty"`
 
 	Regions []Region `json:"regions,omitempty"`
 	Leaders []string `json:"leaders"` // of each term that has an entry
@@ -132,6 +133,9 @@ func (r *Report) String() string {
 	r.describeRegions(&b)
 	for _, outage := range r.Outages {
 		fmt.Fprintf(&b, "outage  %v\n", outage)
+	}
+	for _, slow := range r.Slow[:min(len(r.Slow), examplesKept)] {
+		fmt.Fprintf(&b, "slow    %v\n", slow)
 	}
 	for _, promise := range r.Broken() {
 		fmt.Fprintf(&b, "BROKEN  %s, %d times\n", promise, r.Violations[promise].Count)

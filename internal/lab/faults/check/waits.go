@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -144,6 +145,7 @@ func (c *run) checkWaits() {
 
 	spans := c.ableSpans(whole)
 	c.listOutages(spans, whole)
+	c.listSlow(spans)
 	var worst span
 	var late []span
 	for _, w := range c.record.Writes {
@@ -217,16 +219,28 @@ func longestOverlap(spans []span, wait span) (longest span) {
 
 // reportLate counts waits that overlap as one violation, since they share a cause.
 func (c *run) reportLate(late []span) {
-	slices.SortFunc(late, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	for len(late) > 0 {
-		worst, end, count := late[0], late[0].to, 0
-		for ; count < len(late) && late[count].from <= end; count++ {
-			if end = max(end, late[count].to); late[count].length() > worst.length() {
-				worst = late[count]
-			}
-		}
+	for worst, count := range overlapping(late, func(s span) span { return s }) {
 		c.broke(TwoSeconds, "%d writes waited up to %v %s", count, worst.length().Round(time.Millisecond), c.circumstances(worst))
-		late = late[count:]
+	}
+}
+
+// overlapping sorts waits, and yields the longest of each group that overlaps, with the size of the group.
+func overlapping[T any](waits []T, spanOf func(T) span) iter.Seq2[T, int] {
+	slices.SortFunc(waits, func(a, b T) int { return cmp.Compare(spanOf(a).from, spanOf(b).from) })
+	return func(yield func(T, int) bool) {
+		for rest := waits; len(rest) > 0; {
+			worst, end, count := rest[0], spanOf(rest[0]).to, 0
+			for ; count < len(rest) && spanOf(rest[count]).from <= end; count++ {
+				next := spanOf(rest[count])
+				if end = max(end, next.to); next.length() > spanOf(worst).length() {
+					worst = rest[count]
+				}
+			}
+			if !yield(worst, count) {
+				return
+			}
+			rest = rest[count:]
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/attempts"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/receipt"
 )
@@ -134,8 +135,9 @@ func (w *Witness) open(member string, batch int, trust []string) (*client.Client
 // Submit sends a write, and records the answer in a copy of note before it calls done.
 func (w *Witness) Submit(c *client.Client, write entry.Write, note record.Write, done func(record.Write)) {
 	note.ID, note.Key = record.Identify(c.Profile().Name, write.Body()), record.FingerprintOf(write.Document)
-	c.Submit(context.Background(), []entry.Write{write}, func(_ int, saved *client.Saved, err error) {
-		w.answered(c, &note, saved, err)
+	ctx, log := attempts.Keep(context.Background())
+	c.Submit(ctx, []entry.Write{write}, func(_ int, saved *client.Saved, err error) {
+		w.answered(c, &note, log, saved, err)
 		w.Add(func(r *record.Record) { r.Writes = append(r.Writes, note) })
 		done(note)
 	})
@@ -147,17 +149,23 @@ func (w *Witness) TryOnce(c *client.Client, write entry.Write, patience time.Dur
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	note := record.Write{ID: record.Identify(c.Profile().Name, write.Body()), Contested: true, Call: record.Now()}
+	ctx, log := attempts.Keep(ctx)
 	saved, err := c.Write(ctx, write)
-	w.answered(c, &note, saved, err)
+	w.answered(c, &note, log, saved, err)
 	if failure, ok := errors.AsType[*client.Error](err); ok && !failure.MayBeSaved && note.Result != record.Refused {
 		note.Result, note.AsOf = record.NotNow, math.MaxUint64
 	}
 	w.Add(func(r *record.Record) { r.Writes = append(r.Writes, note) })
 }
 
-func (w *Witness) answered(c *client.Client, note *record.Write, saved *client.Saved, err error) {
+func (w *Witness) answered(c *client.Client, note *record.Write, log *attempts.Log, saved *client.Saved, err error) {
 	region, _ := w.regions.Load(c)
 	note.Return, note.Region = record.Now(), region.(uint8)
+	if note.Return.Sub(note.Call) > record.Slow {
+		for _, a := range log.All() {
+			note.Attempts = append(note.Attempts, record.Attempt{Node: a.Node, Sent: record.InstantOf(a.Sent), Ended: record.InstantOf(a.Ended), Answer: a.Answer})
+		}
+	}
 	if err != nil {
 		describe(note, err)
 		return

@@ -19,7 +19,15 @@ type Instant int64
 var origin = time.Now()
 
 // Now reads a clock that starts at the wall time and never steps.
-func Now() Instant { return Instant(origin.UnixNano() + int64(time.Since(origin))) }
+func Now() Instant { return InstantOf(time.Now()) }
+
+// InstantOf converts a reading of time.Now to that clock. The zero time gives 0.
+func InstantOf(t time.Time) Instant {
+	if t.IsZero() {
+		return 0
+	}
+	return Instant(origin.UnixNano() + int64(t.Sub(origin)))
+}
 
 // Add returns the instant d later.
 func (i Instant) Add(d time.Duration) Instant { return i + Instant(d) }
@@ -89,6 +97,18 @@ type Write struct {
 	Leaf         Fingerprint // of the entry in the receipt, if saved
 	AsOf         uint64      // if denied: the number of entries that are said not to hold it
 	Reason       string      // if not saved
+	Attempts     []Attempt   // if it was Slow, and did not go through a gateway
+}
+
+// Slow is the wait past which the attempts at a write are kept.
+const Slow = time.Second
+
+// Attempt is one copy of a write that the SDK sent to a node.
+type Attempt struct {
+	Node   string  `json:"node"`
+	Sent   Instant `json:"sent"`
+	Ended  Instant `json:"ended,omitempty"` // 0 if it was still under way when the write ended
+	Answer string  `json:"answer,omitempty"`
 }
 
 // Read is a read that got an answer.
