@@ -62,6 +62,8 @@ func (n *node) vouchBeside(stamp platform.Stamp, lender string, subject Subject)
 	switch {
 	case subject == ForCounter:
 		err = n.counter.VouchForCounter()
+	case lender == datadir.UnknownLender:
+		err = errors.New("the data folder came without its labels, so it may be another node's, and lack writes that this node has signed")
 	case lender != "":
 		err = fmt.Errorf("the data folder comes from node %s, so it may lack writes that this node has signed", lender)
 	default:

@@ -15,6 +15,9 @@ type lender struct {
 	Stamp platform.Stamp `json:"stamp"` // zero if the log was too damaged to show it
 }
 
+// UnknownLender stands for the node from which a log has come without its labels.
+const UnknownLender = "(unknown)"
+
 // Lender returns the other node from whose data folder the log comes, or "" if the log is this node's own.
 func (d *Data) Lender() string { return d.volumes.lender.Node }
 
@@ -23,6 +26,10 @@ func (c Config) findLender(labels map[string]sighting) (lender, error) {
 	found := labels[ledgerPart]
 	if !found.labelled() {
 		found = labels[rootPart]
+	}
+	// Every release has left a label or a mark beside its log, so only a copy can have neither.
+	if !labels[ledgerPart].present && !labels[rootPart].present && ledger.HoldsLog(c.FS, c.LedgerDir()) {
+		found.label = label{Node: UnknownLender, Part: rootPart}
 	}
 	if !found.labelled() || found.Node == c.Node && found.Lender.Node == "" {
 		return lender{}, nil

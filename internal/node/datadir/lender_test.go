@@ -1,6 +1,7 @@
 package datadir_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,4 +39,9 @@ func TestALogStaysAnotherNodesUntilThisNodeHasStampedIt(t *testing.T) {
 	open("n2", "n3", platform.Stamp{Start: 2<<40 + 1, Sync: 1})
 	open("n2", "")
 	open("n3", "n2")
+
+	must(t, errors.Join(os.Remove(filepath.Join(c.LedgerDir(), "ledger-id")), os.Remove(filepath.Join(c.Dir, "ledger-id"))))
+	open("n1", datadir.UnknownLender)
+	open("n1", datadir.UnknownLender, platform.Stamp{Start: 1<<40 + 1, Sync: 1})
+	open("n1", "")
 }

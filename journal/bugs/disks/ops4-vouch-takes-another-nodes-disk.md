@@ -19,7 +19,7 @@ is of the same counter. `node vouch --for disk` refuses while it lasts. It ends 
 **Looked at too.** `--for volumes` relabels a volume of another node, and now keeps the same fact. `--for counter` trusts no disk, so it stays allowed. A counter that still exists
 tells a foreign stamp by itself. An unproven disk is compared with every voter's log before it counts.
 
-**What no label can show.** A copy whose labels were left out or come from a release before 0.4.0, a folder that 0.4.0 has already relabelled, and an old copy of the node's own disk.
+**What no label can show.** A copy whose labels come from a release before 0.4.0, a folder that 0.4.0 has already relabelled, and an old copy of the node's own disk.
 There the operator's word is all there is, and the manual warns of that.
 
 **Tests.** `TestNobodyCanVouchForACopyOfAnotherNodesDisk`, on real nodes, failed on the old code at the first vouching. It also starts the node between two attempts.
