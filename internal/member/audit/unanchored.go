@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -11,7 +12,7 @@ import (
 // Unanchored is the entries of an export that has lost its anchor. Nothing in it is checked, so it serves only a caller that replays them.
 type Unanchored struct{ tiles *tiles }
 
-// OpenUnanchored takes the export to end with the last bundle in its folder.
+// OpenUnanchored takes the export to end with the last bundle in its folder, even if a run had yet to name that.
 func OpenUnanchored(dir string) (*Unanchored, error) {
 	const folder = "tile/entries"
 	u := &Unanchored{&tiles{dir: dir}}
@@ -19,6 +20,7 @@ func OpenUnanchored(dir string) (*Unanchored, error) {
 		if err != nil || file.IsDir() {
 			return err
 		}
+		path = strings.TrimSuffix(path, stagedSuffix)
 		digits, width, partial := strings.Cut(strings.TrimPrefix(path, folder), ".p/")
 		name := tile{level: bundleLevel, width: tileWidth}
 		if name.index, _ = strconv.ParseUint(strings.NewReplacer("/", "", "x", "").Replace(digits), 10, 45); partial {
@@ -38,9 +40,18 @@ func OpenUnanchored(dir string) (*Unanchored, error) {
 // Size returns the position after the last entry.
 func (u *Unanchored) Size() uint64 { return u.tiles.size }
 
-// From returns the entries from a position below Size to the end of its bundle.
+// From returns the entries from a position below Size to the end of its bundle, or as far as an interrupted run had written that.
 func (u *Unanchored) From(position uint64) ([][]byte, error) {
 	entries, err := u.tiles.bundle(position / tileWidth)
+	if errors.Is(err, fs.ErrNotExist) {
+		name := tileAt(bundleLevel, position/tileWidth, u.Size())
+		staged, unread := readFile(filepath.Join(u.tiles.dir, name.path()+stagedSuffix), maxBundleSize)
+		if entries, _ = splitBundle(staged, name.width); uint64(len(entries)) > position%tileWidth {
+			err = nil
+		} else if !errors.Is(unread, fs.ErrNotExist) {
+			err = errors.Join(err, unread)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

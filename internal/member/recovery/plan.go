@@ -102,12 +102,14 @@ func (d *Inputs) checkReach(base *candidate) error {
 	return nil
 }
 
-// checkReachesOrder refuses a base that ends before an order for which a part of the pool has been passed over. Its plan
-// would replace that order, so that part is not void.
+// checkReachesOrder refuses a base that ends before an installed order. Its plan would replace that order, and the pool has
+// passed over whatever the order has made void.
 func (d *Inputs) checkReachesOrder(base *candidate) error {
-	if i := slices.IndexFunc(d.Pool.VoidBy, func(o *entry.Order) bool { return base.Size <= o.Base.Size }); i >= 0 {
-		return d.withAccounts(fmt.Errorf("the pool does not reach the installed recovery order at position %d: add a copy of the recovered ledger. "+
-			"To give that order up, with all that was saved under it, name its plan with --replaces", d.Pool.VoidBy[i].Base.Size))
+	for _, o := range d.Trust.Orders() {
+		if base.Size <= o.Base.Size {
+			return d.withAccounts(fmt.Errorf("the pool does not reach the installed recovery order at position %d: add a copy of the recovered ledger. "+
+				"To give that order up, with all that was saved under it, name its plan with --replaces", o.Base.Size))
+		}
 	}
 	return nil
 }

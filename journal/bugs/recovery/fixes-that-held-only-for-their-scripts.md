@@ -17,5 +17,4 @@ since a bucket that is all that survives may end there. The plan is now refused 
 
 **Cost.** Two calls that used to pass are refused, as above.
 
-**Left.** By the code, a planner that forgets `--replaces` still passes over the packs and snapshots that the order made void.
-Also, a node that was *started* on a half-filled disk is still called a voter by a later install. It can only catch up from a majority of the others.
+**Left.** A node that was *started* on a half-filled disk is still called a voter by a later install. It can only catch up from a majority of the others.

@@ -8,7 +8,8 @@
 
 **Fix.** Those bundles are now a tail, which the replay takes as far as it is valid. Signers must give the export up by name. The bundles do not count as committed, since they may be left over from a void history, and would then look like a fork.
 
-**What stays.** The base ends at the first bundle that the run had not yet named. In the first case it lacked 132 of 2,795 writes, and signing was refused.
+**A second fix.** The base still ended at the first bundle that the run had not yet named. In the first case it lacked 132 of 2,795 writes, and signing was refused. The plan now reads staged bundles too, as far as they go.
+A bundle that was never written is a true gap: the later ones count once any source fills it, and until then signers are told. `TestAPlanTakesTheBundlesThatAnExportHadYetToName` shows both, and failed before.
 
 **Test.** `TestAPlanTakesWhatAnInterruptedExportHasFetched` failed on the old code.
 

@@ -32,7 +32,6 @@ type Pool struct {
 	Sources []*Source
 	Logs    []*Log // the one that claims most to be committed comes first
 	Proofs  []Proof
-	VoidBy  []*entry.Order // the orders for which a disk has been cut back, or a receipt passed over
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
@@ -188,9 +187,6 @@ func (p *Pool) addFile(path string) error {
 	if err == nil {
 		p.Proofs = append(p.Proofs, *proof)
 	} else if errors.Is(err, receipt.ErrVoid) {
-		if void, is := errors.AsType[*receipt.Void](err); is {
-			p.VoidBy = append(p.VoidBy, void.Order)
-		}
 		return nil // An earlier recovery has dealt with it.
 	}
 	return err
