@@ -118,11 +118,15 @@ func (s *story) recoveryScenarios() []scenario {
 	unlisted, marked := certificates[0], certificates[1]
 	mark := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: marked.Size}}
 	longOrder := long.fork(long.tree.Size()).recover(long.nextSet("n6", "n7", "n8"), owners, append([]*entry.Certificate{s.early, mark}, certificates[2:]...)...)
+	cutOrder := long.fork(long.tree.Size()).recover(long.nextSet("n6", "n7", "n8"), owners, s.early, unlisted)
 	return []scenario{
 		{name: "before-mark-of-order", order: longOrder, receipt: long.receipt(unlisted.Size-2, unlisted).Marshal()},
 		{name: "at-mark-of-order", order: longOrder, receipt: long.receipt(marked.Size-2, marked).Marshal()},
 		{name: "before-mark-dated-after-order", reason: "void", order: longOrder, receipt: fromBackup(long, s.early.Size, 1000, 1)},
 		{name: "beside-checkpoint-after-mark", reason: "void", order: longOrder, receipt: fromBackup(long, marked.Size, 0, 1)},
+		{name: "in-unlisted-tail", reason: "needs-receipt", order: cutOrder, receipt: long.receipt(marked.Size-2, marked).Marshal()},
+		{name: "beside-unlisted-tail", reason: "needs-receipt", order: cutOrder, receipt: fromBackup(long, marked.Size, 0, 1)},
+		{name: "beside-unlisted-tail-dated-after-order", reason: "void", order: cutOrder, receipt: fromBackup(long, marked.Size, 1000, 1)},
 		{name: "from-backup-dated-after-order", reason: "void", order: busyOrder, receipt: fromBackup(busy, 17, 1000, 1)},
 		{name: "from-backup-of-earlier-set", reason: "void", order: changedOrder, receipt: fromBackup(changed, 2, 1000, 1)},
 		{name: "from-backup-in-other-subtree", reason: "void", order: busyOrder, receipt: fromBackup(busy, 22, 0, 1)},

@@ -103,6 +103,8 @@ func (t *Trust) Verify(r *Receipt) (*Proved, error) {
 	}
 	if proved.EndedBy = endedBy; inBase {
 		proved.KeptByOrder = checkpoint == IsVoid
+	} else if !differs && proved.Time <= endedBy.Time && inUnlistedTail(endedBy.Base, proved.Checkpoint.Size) {
+		return nil, fmt.Errorf("%w: compare it with the receipt that 'tidewater receipt %d' gives now", ErrNeedsReceipt, r.Position)
 	} else if proved.Standing = checkpoint; checkpoint == IsVoid {
 		return nil, &Void{Order: endedBy, Checkpoint: proved.Checkpoint, Signers: proved.Signers, Entry: proved}
 	}

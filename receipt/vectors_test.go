@@ -59,7 +59,7 @@ var reasons = map[string]error{
 	"malformed": receipt.ErrMalformed, "other-ledger": receipt.ErrOtherLedger, "lineage": receipt.ErrLineage,
 	"unknown-set": receipt.ErrUnknownSet, "out-of-range": receipt.ErrOutOfRange, "signer": receipt.ErrSigner,
 	"too-few-signers": receipt.ErrTooFewSigners, "signature": receipt.ErrSignature, "path": merkle.ErrProof,
-	"needs-proof": receipt.ErrNeedsProof, "needs-anchor": receipt.ErrNeedsAnchor,
+	"needs-proof": receipt.ErrNeedsProof, "needs-anchor": receipt.ErrNeedsAnchor, "needs-receipt": receipt.ErrNeedsReceipt,
 	"needs-order": receipt.ErrNeedsOrder, "fingerprint": receipt.ErrFingerprint, "void": receipt.ErrVoid,
 	"fork": receipt.ErrFork, "document": errDocument, "not-compared": document.ErrNotCompared,
 }

@@ -12,6 +12,10 @@ import (
 // ErrVoid means that something belongs to the history that a recovery order has given up.
 var ErrVoid = errors.New("it is void")
 
+// ErrNeedsReceipt is no verdict. It means that a recovery order shows neither that its base holds a receipt's entry, nor that the
+// history was committed that far.
+var ErrNeedsReceipt = errors.New("the recovery order had no room to say whether it is kept or void")
+
 // Void is a true certificate that a recovery's base lacks. It wraps ErrVoid. If it was signed after the order, then
 // some member's declaration in the order was false.
 type Void struct {

@@ -137,7 +137,7 @@ func exitStatus(err error) int {
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
 	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), errors.Is(err, receipt.ErrOtherKind),
-		client.ResultOf(err) == client.WrongCall:
+		errors.Is(err, receipt.ErrNeedsReceipt), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
 	case client.ResultOf(err) == client.NotNow, errors.Is(err, sig.ErrCannotSign):
 		return exitNotNow

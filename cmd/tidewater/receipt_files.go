@@ -146,7 +146,7 @@ func isValidOn(r, sound *receipt.Receipt) bool {
 	whole := *r
 	whole.Lineage = r.Lineage.CompletedBy(sound.Lineage)
 	_, err := receipt.Verify(&whole, sound.Lineage.ID())
-	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) || errors.Is(err, receipt.ErrNeedsOrder) // what cannot be judged is kept
+	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) || errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrNeedsReceipt) // what cannot be judged is kept
 }
 
 // isVoidBeside tells whether the recovery order on which another receipt rests has given up a receipt's certificate.

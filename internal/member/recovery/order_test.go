@@ -73,12 +73,15 @@ func TestReceiptsInATailThatOutgrowsTheOrder(t *testing.T) {
 	}
 	beside := s.Certify(entry.Checkpoint{Size: receipts[1].Certificate.Size, Root: merkle.Hash{1}}, "n1", "n2", "n3")
 	check(t, trust.CheckCertificate(beside), "it is void")
-	known.Bug(t, "kept-receipt-deep-in-tail", func() error {
-		_, err := trust.Verify(receipts[len(receipts)-3])
-		if errors.Is(err, receipt.ErrVoid) {
-			return known.Symptom("a receipt is void, and the base holds its entry")
+	deep := receipts[len(receipts)-3]
+	if _, err := trust.Verify(deep); !errors.Is(err, receipt.ErrNeedsReceipt) {
+		t.Errorf("the base holds an entry, the order cannot show that, and its receipt gives %v", err)
+	}
+	known.Bug(t, "kept-anchor-deep-in-tail", func() error {
+		if _, err := trust.WithAnchor(deep.Anchor()); errors.Is(err, receipt.ErrVoid) {
+			return known.Symptom("an anchor is void, and the base holds its checkpoint")
 		}
-		return err
+		return nil
 	})
 }
 

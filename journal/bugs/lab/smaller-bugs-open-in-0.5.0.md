@@ -9,7 +9,6 @@
 | `hung-profile-hides-new-nodes` | While its profile's disk hangs, a client learns of no further nodes, and `Close` does not return. | `network.learn` writes `network.json` under the lock that each later directory needs, on goroutines that `Close` waits for. |
 | `space-after-pin-costs-a-try` | The token calls the right PIN wrong if a space follows it in the file. | `readPIN` trims only the line's end. A PIN may really end in a space, so trimming more is not plainly right. |
 | `bulk-issue-holds-every-bill` | An issue of 400,000 bills took 2.7 GB. | `Source.Read` returns one list of all items, and `Issue` hangs each outcome on its item. |
-| `feed-hints-at-void-position` | With a base of 5 entries, a running feed prints "use --from 7", and then the refusal with the right cursor. | `printFeed` prints its hint whatever the error. |
 | `stranded-client-not-told-of-seeds` | The client says only that no leader is in reach. | It cannot tell retired nodes from ones that are down, and its error names no remedy. |
 | `leavers-preview-says-not-now` | A leaver's write is refused as a conflict, and its preview says "not now". | The preview fetches the entry that has used the version, which a leaver may not read. That refusal is softened as a revoked key's is. A preview of a record meets the same. |
 

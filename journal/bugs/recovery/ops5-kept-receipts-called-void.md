@@ -22,5 +22,5 @@ leave members with no recovery if nobody has a receipt. To keep an export's one 
 there stay valid offline until an anchor exposes them. The signers' objection says so. A verifier of 0.4.0 does not know the mark and judges as before, and its `audit` and `recover install` refuse the order.
 
 **What stays.** An order of 0.4.0 has no mark, and cannot be changed. And a tail that *no* copy knew to be committed may outgrow the order too, as at a voter that was catching up.
-The order now lists the start of such a tail, where the saved writes of a leader that was cut off lie. A receipt deeper in it is void unless it, or a later one, is pooled.
-A mark there would pass void receipts, and to cut the base would lose writes. `tidewater receipt POSITION` gives a valid one in both cases. The expected failure is `kept-receipt-deep-in-tail`.
+The order now lists the start of such a tail, where the saved writes of a leader that was cut off lie. A receipt deeper in it [gets no verdict](kept-receipt-deep-in-tail.md) unless it, or a later one, is pooled.
+A mark there would pass void receipts, and to cut the base would lose writes. `tidewater receipt POSITION` gives a valid one in both cases.

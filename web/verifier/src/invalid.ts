@@ -13,6 +13,7 @@ export type Reason =
   | "needs-proof"
   | "needs-anchor"
   | "needs-order"
+  | "needs-receipt"
   | "fingerprint"
   | "void"
   | "not-compared"

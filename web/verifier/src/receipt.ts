@@ -11,7 +11,7 @@ import { hasEnded } from "./payload.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { judgeCertification, type Demand } from "./title.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
-import { branch, compareWithEdge, standingUnder, voidMessage, type Standing } from "./void.js";
+import { branch, compareWithEdge, inUnlistedTail, standingUnder, voidMessage, type Standing } from "./void.js";
 
 /** What to verify. All but the ledger id, the fingerprint and the demand are the bytes of files. */
 export interface Inputs extends Demand {
@@ -140,7 +140,11 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
     let keptByOrder = false;
     if (endedBy) {
       const { leads, differs } = compareWithEdge(receipt, endedBy);
-      const checkpoint = differs ? "void" : standingUnder(endedBy, certificate, "time" in entry ? entry.time : 0);
+      const dated = "time" in entry ? entry.time : 0;
+      const isSettled = leads || differs || dated > endedBy.time || !inUnlistedTail(endedBy, certificate.size);
+      const need = `the recovery order had no room to say whether it is kept or void; ask a member for a new receipt of position ${receipt.position}`;
+      within("the receipt", () => demand(isSettled, "needs-receipt", need));
+      const checkpoint = differs ? "void" : standingUnder(endedBy, certificate, dated);
       if (leads) keptByOrder = checkpoint === "void";
       else standing = checkpoint;
       within("the receipt", () => demand(standing !== "void", "void", voidMessage(endedBy, certificate, sets)));

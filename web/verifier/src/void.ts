@@ -41,6 +41,11 @@ export function standingUnder(order: Order, { size, root }: Tree, dated = 0): St
   return dated > order.time || size === certified!.size || size > (mark ?? certified!).size ? "void" : "cannot tell";
 }
 
+/** Whether a size lies within an order's base, and past the last checkpoint for which the order had room. */
+export function inUnlistedTail(order: Order, size: number): boolean {
+  return order.checkpoints.at(-1)!.size < size && size <= order.position;
+}
+
 /**
  * Compares a receipt's good path with the edge of an order's base. If it `leads` to the edge, the base holds the entry.
  * If it `differs`, the receipt's tree is no part of the base.

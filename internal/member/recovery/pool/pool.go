@@ -186,7 +186,7 @@ func (p *Pool) addFile(path string) error {
 	}
 	if err == nil {
 		p.Proofs = append(p.Proofs, *proof)
-	} else if errors.Is(err, receipt.ErrVoid) {
+	} else if errors.Is(err, receipt.ErrVoid) || errors.Is(err, receipt.ErrNeedsReceipt) {
 		return nil // An earlier recovery has dealt with it.
 	}
 	return err
