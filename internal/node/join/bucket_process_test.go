@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -102,9 +103,14 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.must(c.Stop("n1"))
 	c.checkHolds("n4")
 	// The 6 bytes are its owner's name, which it writes at its first look at the bucket after the vote.
-	_, body := c.get("n4", "/metrics")
-	_, written, _ := strings.Cut(body, "\ntidewater_bucket_written_bytes_total ")
-	if written, _, _ = strings.Cut(written, "\n"); written != "0" && written != "6" {
+	var written string
+	c.eventually("n4 to claim the bucket", func() bool {
+		_, body := c.get("n4", "/metrics")
+		_, written, _ = strings.Cut(body, "\ntidewater_bucket_written_bytes_total ")
+		written, _, _ = strings.Cut(written, "\n")
+		return written != "0"
+	})
+	if written != "6" {
 		t.Errorf("the new node has uploaded packs: %q bytes", written)
 	}
 
@@ -154,14 +160,15 @@ func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
 	c.acceptLossOf("value0")
 	c.storeSnapshot("n2", settings)
 
-	since := time.Now().Format(time.RFC3339Nano)
+	since, before := time.Now().Format(time.RFC3339Nano), len(c.saved)
 	c.write(1500)
 	until, last := time.Now().Format(time.RFC3339Nano), slices.Max(c.saved)
 	time.Sleep(2 * time.Millisecond)
 	for range 8 {
 		c.write(600)
 	}
-	c.must(c.Down())
+	const first, end = 1 << smallPackHeight, 12 << smallPackHeight
+	c.stopPacked("n2 to pack the period", func() bool { return packtest.PackedUntil(c.DataDir("n2"), first) >= end })
 	for _, name := range c.Nodes() {
 		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "state")))
 	}
@@ -169,11 +176,12 @@ func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
 	c.checkRecords()
 
 	t.Log("an audit begins at the same snapshot")
+	c.awaitUploaded(settings, first, end)
 	c.awaitEach(func(n client.NodeStatus) bool { return n.Bucket.Packs > 0 && n.Bucket.Waiting == 1 }, "n2")
 	c.run(3, "no pack has position 0", "audit", settings.URL, "--genesis", c.GenesisPath())
 	output, err := exec.CommandContext(c.context(), localnettest.Binary(t), "audit", settings.URL, "--genesis", c.GenesisPath(), "--since", since, "--until", until, "--json").Output()
 	var report audit.Report
-	if err != nil || json.Unmarshal(output, &report) != nil || report.Since.Position != slices.Min(c.saved[len(c.saved)-6301:]) || report.Size <= last || report.Size > last+2500 {
+	if err != nil || json.Unmarshal(output, &report) != nil || report.Since.Position != slices.Min(c.saved[before:]) || report.Size <= last || report.Size > last+2500 {
 		t.Errorf("with the period's last write at %d, it says %s (%v)", last, output, err)
 	}
 }
@@ -197,12 +205,29 @@ func TestStatesDamagedInTheSameRowsPastALossMendFromABucket(t *testing.T) {
 	c.checkRecords()
 }
 
-// storeSnapshot gives a node a bucket after a loss has been accepted, and waits for its snapshot.
+// awaitUploaded waits until a bucket's packs have every position from first up to end. A node's status cannot tell that, since
+// it counts only the packs that the node has made so far.
+func (c *cluster) awaitUploaded(settings bucket.Settings, first, end uint64) {
+	c.t.Helper()
+	store, err := bucket.Open(settings, c.Genesis.ID())
+	c.must(err)
+	c.eventually("the bucket's packs", func() bool {
+		packs, err := bucket.ListPacks(c.context(), store)
+		c.must(err)
+		for first < end && slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.First <= first && first < o.Name.End }) {
+			first++
+		}
+		return first == end
+	})
+}
+
+// storeSnapshot gives a bucket to a node that has a snapshot from after an accepted loss, and waits until the bucket has one too.
 func (c *cluster) storeSnapshot(name string, settings bucket.Settings) {
+	c.awaitLog(name, "a snapshot has been stored in the archive", 1)
 	c.must(c.Stop(name))
 	c.setBucket(name, &nodedir.Bucket{Settings: settings})
 	c.must(c.Start(name))
-	c.awaitLog(name, "a snapshot has been stored", 1)
+	c.awaitLog(name, "a snapshot has been stored in the bucket", 1)
 }
 
 // spoilLowestRows damages the same rows in the state of every node.

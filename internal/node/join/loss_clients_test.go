@@ -21,16 +21,28 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+// stopPacked leaves the network stopped, with what is wanted in packs. A stop packs only what a synced certificate covers, and a node
+// that no commit needs may lag, or commit before it has synced. It then packs the rest at a later stop.
+func (c *cluster) stopPacked(wanted string, packed func() bool) {
+	c.t.Helper()
+	c.must(c.Down())
+	c.eventually(wanted, func() bool {
+		if !packed() {
+			c.must(c.Up(c.context()))
+			c.write(1)
+			c.must(c.Down())
+		}
+		return packed()
+	})
+}
+
 // acceptLossOf damages the bundle that holds a text on every node, and has the members accept its loss.
 func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.t.Helper()
 	c.write(600)
-	// A stop packs only what a synced certificate covers, and a node with a slow disk commits before it has synced.
-	c.eventually("every node to pack "+text, func() bool {
-		c.must(c.Up(c.context()))
-		c.write(1)
-		c.checkAllHold()
-		c.must(c.Down())
+	c.write(1)
+	c.checkAllHold()
+	c.stopPacked("every node to pack "+text, func() bool {
 		return !slices.ContainsFunc(c.Nodes(), func(name string) bool {
 			_, err := packtest.Find(c.DataDir(name), text)
 			return err != nil
