@@ -114,18 +114,21 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	playing, cancel := context.WithTimeout(ctx, config.Duration)
 	defer cancel()
 	loading, stop := context.WithCancel(ctx)
+	clerks := scenarios[config.Scenario].clerks
 	together(
 		func() { defer stop(); play(playing, t) },
 		func() { t.load.Run(loading) },
 		func() { t.watchProcessors(loading) },
 		func() { t.watchDisk(loading) },
 		func() {
-			if offices != nil {
+			if clerks {
+				t.must(offices.RunClerks(loading))
+			} else if offices != nil {
 				t.must(offices.Run(loading))
 			}
 		},
 	)
-	if offices != nil && ctx.Err() == nil {
+	if offices != nil && !clerks && ctx.Err() == nil {
 		t.Say("exporting and auditing the ledger")
 		t.must(offices.Audit(ctx))
 	}

@@ -41,6 +41,9 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	if scenario.earlier && (config.Earlier == "" || config.Map != nil) {
 		return nil, fmt.Errorf("the scenario %s needs the last release: use 'tidewater-faults run --earlier BINARY'", config.Scenario)
 	}
+	if scenario.clerks && config.Office == "" {
+		return nil, fmt.Errorf("the scenario %s needs gateways: give --office BINARY", config.Scenario)
+	}
 	if config.Outage < 0 || config.Outage > DefaultOutage {
 		return nil, fmt.Errorf("an outage lasts %v at most, since the clients give up soon after", DefaultOutage)
 	}

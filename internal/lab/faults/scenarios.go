@@ -33,6 +33,8 @@ type scenario struct {
 	packets bool
 	// timed clients give a write up after the SDK's default timeout.
 	timed bool
+	// clerks take the place of the back offices, and need Config.Office.
+	clerks bool
 	// apply, unless 0, is the version with which the ledger begins.
 	apply int
 	// earlier says that Config.Earlier founds the network, and runs its nodes at first.
@@ -62,6 +64,9 @@ var scenarios = map[string]scenario{
 	"cloned":    {round: cloned, checked: true},
 	"turncoat":  {round: turncoat, checked: true},
 	"dishonest": {round: dishonest, checked: true},
+
+	"sales":       {round: sales, clerks: true},
+	"mixed-sales": {round: mixed, clerks: true},
 
 	"bare-majority": {round: bareMajority, packets: true},
 	"shared-damage": {round: sharedDamage, aged: true},
@@ -102,6 +107,12 @@ const outlast = 2500 * time.Millisecond
 // eachAlone goes through the catalog, first against the leader and then against a follower.
 func eachAlone(l *local, round int) {
 	l.aim(catalog[round%len(catalog)], outlast, l.lineUp(round/len(catalog)%2 == 0)[:1])()
+}
+
+// sales strikes the leader with the faults that leave a write's outcome or an offer's lapse in doubt.
+func sales(l *local, round int) {
+	kinds := []string{"kill", "clock-skew", "pause", "isolate", "power-loss"}
+	l.strike(kinds[round%len(kinds)], outlast, l.leader)
 }
 
 // mixed strikes up to three faults that overlap, often during a vote.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 )
 
@@ -81,6 +82,8 @@ type Report struct {
 	Inherited    int `json:"inherited,omitempty"` // pages of successors' feeds
 	Audited      int `json:"audited,omitempty"`   // entries
 
+	Sales Sales `json:"sales,omitzero"`
+
 	// Distant counts the new writes that were saved by a leader in another region than their client.
 	// Quick counts those of them that took less than one and a half round trips.
 	Distant int `json:"distant,omitempty"`
@@ -124,6 +127,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "office  %d events of credits, %d denials judged again, %d events of feeds, %d pages of successors' feeds, %d of lists, %d checkpoints, %d entries audited\n",
 			r.CreditEvents, r.Denials, r.FeedEvents, r.Inherited, r.Lists, r.Checkpoints, r.Audited)
 	}
+	if s := r.Sales; s != (Sales{}) {
+		fmt.Fprintf(&b, "sales   %d instructions approved and %d cancelled, %d offers taken and %d not, %d claims checked\n", s.Approved, s.Cancelled, s.Taken, s.Untaken, s.Claims)
+	}
 	if r.Distant > 0 {
 		fmt.Fprintf(&b, "regions %d receipts from a distant leader, %.1f%% of them within 1.5 round trips\n", r.Distant, 100*float64(r.Quick)/float64(r.Distant))
 	}
@@ -154,7 +160,8 @@ type run struct {
 	*Report
 	record  *record.Record
 	history *history
-	books   *books        // nil unless the record has evidence that needs them
+	books   *books // nil unless the record has evidence that needs them
+	offers  offers
 	seenBy  map[int]floor // each session
 }
 
@@ -164,6 +171,7 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 		Violations: map[Promise]*Violation{}, Results: map[string]int{}, Faults: map[string]int{},
 		Reads: len(r.Reads), Certificates: len(r.Certificates), Proofs: len(r.Proofs),
 	}}
+	c.offers = offers{map[string]bool{}, map[string]entry.Time{}}
 	if r.Office || len(r.Pages)+len(r.Lists) > 0 {
 		c.books = openBooks(r)
 	}
@@ -175,6 +183,7 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkSigners()
 	c.checkRosters()
 	c.checkWrites()
+	c.checkTold()
 	c.checkOrder()
 	c.checkDates()
 	c.seenBy = c.sessions()

@@ -162,7 +162,7 @@ func (c *run) readWrite(position uint64, data []byte) error {
 		c.broke(OneEntry, "positions %d and %d both use reference %q or version %d of %q", first, position, write.Ref, write.Version, write.Document)
 	}
 	h.used[claim] = position
-	if err := c.readTrade(position, header, write); err != nil {
+	if err := errors.Join(c.readTrade(position, header, write), c.readOffers(position, header, write)); err != nil {
 		return err
 	}
 	if write.Op >= entry.FirstGovernanceOp {

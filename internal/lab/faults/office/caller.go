@@ -36,6 +36,9 @@ type answer struct {
 	Duplicate bool
 	Receipt   json.RawMessage
 	Value     []byte
+	Approval  *trade.Approval
+	Lapsed    bool `json:"offer_lapsed"`
+	Rule      string
 	Detail    string
 }
 

@@ -22,6 +22,7 @@ import (
 type pair struct {
 	*Office
 	member    string
+	profile   string
 	token     string
 	log       *os.File
 	web       *http.Client
@@ -30,21 +31,21 @@ type pair struct {
 }
 
 // startGateways returns a pair that must be closed, even with an error.
-func (o *Office) startGateways(member string) (p *pair, err error) {
-	p = &pair{Office: o, member: member, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}}
-	if p.log, err = os.Create(filepath.Join(o.Dir, "gateways.log")); err != nil {
+func (o *Office) startGateways(member, profile string) (p *pair, err error) {
+	p = &pair{Office: o, member: member, profile: profile, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}}
+	if p.log, err = os.OpenFile(filepath.Join(o.Dir, "gateways.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err != nil {
 		return p, err
 	}
 	if err := errors.Join(p.start(0), p.start(1)); err != nil {
 		return p, err
 	}
-	token, err := os.ReadFile(filepath.Join(o.network.Profile(member), "gateway", "write.token"))
+	token, err := os.ReadFile(filepath.Join(profile, "gateway", "write.token"))
 	p.token = strings.TrimSpace(string(token))
 	return p, err
 }
 
 func (p *pair) start(side int) error {
-	process := exec.Command(p.Binary, "gateway", "--as", p.network.Profile(p.member), "--listen", "127.0.0.1:0", "--json")
+	process := exec.Command(p.Binary, "gateway", "--as", p.profile, "--listen", "127.0.0.1:0", "--json")
 	process.Stderr, process.Env = p.log, append(os.Environ(), "GORACE=halt_on_error=1")
 	output, err := process.StdoutPipe()
 	if err == nil {

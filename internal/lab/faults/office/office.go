@@ -51,7 +51,6 @@ func New(config Config, witness *load.Witness, network *localnet.Network) (*Offi
 		}
 		o.clients[member.Name], o.classes[member.Class] = c, append(o.classes[member.Class], member.Name)
 	}
-	witness.Add(func(r *record.Record) { r.Office = true })
 	return o, nil
 }
 
@@ -74,13 +73,14 @@ func (o *Office) random(stream int) *rand.Rand { return rand.New(rand.NewPCG(o.S
 
 // Run works until ctx ends, and then lets the feeds catch up. An error means that the driver failed.
 func (o *Office) Run(ctx context.Context) error {
+	o.Add(func(r *record.Record) { r.Office = true })
 	bank, shipper := o.classes[governance.Bank][0], o.classes[governance.Shipper][0]
 	browser, err := o.Open(bank, 1)
 	if err != nil {
 		return err
 	}
 	defer browser.Close()
-	pair, err := o.startGateways(bank)
+	pair, err := o.startGateways(bank, o.network.Profile(bank))
 	if err != nil {
 		return errors.Join(err, pair.close())
 	}

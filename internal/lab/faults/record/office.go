@@ -15,6 +15,19 @@ type Denial struct {
 	Reason string
 }
 
+// ControlledEvent is the one event for which a member of a run may demand an approval.
+const ControlledEvent = "bill.offer"
+
+// Told is what an answer claims of a write for which it is no receipt and no verdict. An offer that awaits approval has been
+// filed, and one that was read as lapsed is never taken.
+type Told struct {
+	ID    Fingerprint
+	Saved bool
+	From  uint64 // if not, the position from which on the ledger is said to lack it
+	At    Instant
+	What  string // for people
+}
+
 // Page is what a feed gave for a stretch of the ledger. From is the reader's own count of where it
 // had got to, so a gap or a repeat between two pages shows in the second.
 type Page struct {

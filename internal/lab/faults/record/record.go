@@ -204,6 +204,7 @@ type Record struct {
 	Incidents    []Incident
 	Pressure     []Pressure
 	Denials      []Denial
+	Told         []Told
 	Pages        []Page
 	Lists        []List
 	Checkpoints  []Answer
@@ -231,6 +232,7 @@ func (r *Record) Merge(other *Record) {
 	r.Incidents = append(r.Incidents, other.Incidents...)
 	r.Pressure = append(r.Pressure, other.Pressure...)
 	r.Denials = append(r.Denials, other.Denials...)
+	r.Told = append(r.Told, other.Told...)
 	r.Pages = append(r.Pages, other.Pages...)
 	r.Lists = append(r.Lists, other.Lists...)
 	r.Checkpoints = append(r.Checkpoints, other.Checkpoints...)
