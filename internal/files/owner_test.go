@@ -7,12 +7,13 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/sig"
 )
 
 func TestRootLeavesWhatItMakesToTheFoldersOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("it needs root")
+		effort.Lack(t, "root")
 	}
 	const service = 65534
 	for mode, want := range map[os.FileMode]uint32{0o700: service, 0o777: 0} {

@@ -8,12 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestTheShippedAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("it needs Prometheus's promtool")
+		effort.Lack(t, "Prometheus's promtool")
 	}
 	if output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

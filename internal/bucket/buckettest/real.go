@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // Variable has the URL that scripts/s3-server prints.
@@ -36,7 +37,7 @@ func Real(t testing.TB) *Server {
 	t.Helper()
 	url := os.Getenv(Variable)
 	if url == "" {
-		t.Skipf("it needs a real S3 server: run scripts/s3-server, and set %s to the URL that it prints", Variable)
+		effort.Lack(t, "a real S3 server: run scripts/s3-server, and set "+Variable+" to the URL that it prints")
 	}
 	t.Setenv("AWS_ACCESS_KEY_ID", AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", Secret)

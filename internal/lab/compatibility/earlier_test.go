@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // commits are those of the past releases.
@@ -27,7 +29,7 @@ func TestMain(m *testing.M) {
 func earlier(t *testing.T, release string) string {
 	t.Helper()
 	if exec.Command("git", "cat-file", "-e", commits[release]+"^{commit}").Run() != nil {
-		t.Skipf("this checkout lacks commit %s, which is release %s", commits[release], release)
+		effort.Lack(t, "commit "+commits[release]+", which is release "+release)
 	}
 	dir := filepath.Join(buildDir, release)
 	build, _ := builds.LoadOrStore(release, sync.OnceValue(func() error {

@@ -126,7 +126,7 @@ func runScript(t *testing.T, folder, commands string) {
 	t.Helper()
 	for _, tool := range append(regexp.MustCompile(`\b(curl|jq|ps)\b`).FindAllString(commands, -1), "bash") {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("this needs %s", tool)
+			effort.Lack(t, tool)
 		}
 	}
 	if strings.Contains(commands, "softhsm2-util") {

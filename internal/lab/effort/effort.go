@@ -13,7 +13,10 @@ import (
 	"testing"
 )
 
-const variable = "TIDEWATER_TEST_ALL"
+const (
+	variable         = "TIDEWATER_TEST_ALL"
+	equippedVariable = "TIDEWATER_TEST_EQUIPPED"
+)
 
 // Full tells whether the run leaves nothing out.
 func Full() bool { return os.Getenv(variable) != "" || given("test.run") && !testing.Short() }
@@ -35,6 +38,14 @@ func Medium(t testing.TB) {
 	if t.Helper(); testing.Short() && !Full() {
 		t.Skip("this test is too long for -short")
 	}
+}
+
+// Lack skips a test for want of something. It fails the test on a machine that is said to have everything, as that of .ci/run is.
+func Lack(t testing.TB, what string) {
+	if t.Helper(); os.Getenv(equippedVariable) != "" {
+		t.Fatalf("%s is set, but this test lacks %s", equippedVariable, what)
+	}
+	t.Skip("this test needs " + what)
 }
 
 // Seeds returns how many of a test's seeds to play. A flag named -seeds is taken at its word.

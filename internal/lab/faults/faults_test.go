@@ -64,7 +64,7 @@ func TestShortForm(t *testing.T) {
 			}
 			if short.packets {
 				if err := regions.Available(); err != nil {
-					t.Skip(err)
+					effort.Lack(t, "real packets: "+err.Error())
 				}
 				config.Map = threeRegions()
 				config.Map.NoDatagrams = short.strands

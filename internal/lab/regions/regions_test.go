@@ -20,7 +20,7 @@ const ms = time.Millisecond
 // start returns a network with host "a" in region 1, and "b" in region 2 at the returned address.
 func start(t *testing.T, m Map) (*Network, string) {
 	if err := Available(); err != nil {
-		t.Skip(err)
+		effort.Lack(t, "real packets: "+err.Error())
 	}
 	n, err := New(m)
 	check(t, err)

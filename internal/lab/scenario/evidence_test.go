@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -158,7 +159,7 @@ func TestWhatIsTypedOrLeftLyingIsNotMisread(t *testing.T) {
 
 func TestOtherPeoplesFoldersAreTriedFirstAndLeftToThem(t *testing.T) {
 	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
-		t.Skip("it needs root on Linux")
+		effort.Lack(t, "root on Linux")
 	}
 	t.Parallel()
 	d := newDesk(t)

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func TestRedirectedOutputIsTheExactValue(t *testing.T) {
@@ -20,7 +22,7 @@ func TestRedirectedOutputIsTheExactValue(t *testing.T) {
 		d.shell("bank1", "tidewater record put k --value-file value && tidewater record get k | cmp - value", 0)
 	}
 	if _, err := exec.LookPath("script"); err != nil {
-		t.Skip("there is no program to give the command a terminal")
+		effort.Lack(t, "the program script, to give the command a terminal")
 	}
 	d.shell("bank1", `tidewater record put k $'\e[2J' && script -qec 'tidewater record get k' /dev/null`, 0, `\x1b[2J`)
 }

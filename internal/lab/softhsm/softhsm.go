@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/hsm"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
@@ -18,12 +19,12 @@ const (
 	PIN    = "s3cret-pin"
 )
 
-// Need skips a test on a machine that lacks SoftHSM or cgo, unless TIDEWATER_TEST_HSM is set. It puts tidewater-pkcs11 beside
+// Need ends a test on a machine that lacks SoftHSM or cgo. It puts tidewater-pkcs11 beside
 // localnettest.Binary, and returns that folder.
 func Need(t testing.TB) string {
 	t.Helper()
-	if _, err := os.Stat(Module); (err != nil || !hasCgo()) && os.Getenv("TIDEWATER_TEST_HSM") == "" {
-		t.Skip("this needs Debian's softhsm2, and a C compiler")
+	if _, err := os.Stat(Module); err != nil || !hasCgo() {
+		effort.Lack(t, "Debian's softhsm2, and a C compiler")
 	}
 	return filepath.Dir(localnettest.Signer(t))
 }
