@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -28,20 +28,17 @@ func StandingPacks(ctx context.Context, source bucket.Source, trust *receipt.Tru
 	return p.withoutStrays(objects, trust), err
 }
 
-// withoutStrays removes the void packs that a gap has cut off from the rest of their branch. To read every pack would
-// cost too much, so it looks only at those that could mislead: the last ones, and any that shares positions with another.
+// withoutStrays removes the void packs that a gap has cut off from the rest of their branch.
 func (p *packs) withoutStrays(objects []pack.Object, trust *receipt.Trust) (kept []pack.Object) {
 	if trust.Order() == nil {
 		return objects
 	}
-	slices.SortStableFunc(objects, func(a, b pack.Object) int { return cmp.Compare(a.Name.End, b.Name.End) })
-	for i, o := range slices.Backward(objects) {
-		misleads := len(kept) == 0 || kept[len(kept)-1].Name.First < o.Name.End || i > 0 && o.Name.First < objects[i-1].Name.End
-		if !misleads || !p.endsVoid(o, trust) {
+	void := slices.Collect(ordered.Map(slices.Values(objects), piecesAhead, func(o pack.Object) bool { return p.endsVoid(o, trust) }))
+	for i, o := range objects {
+		if !void[i] {
 			kept = append(kept, o)
 		}
 	}
-	slices.Reverse(kept)
 	return kept
 }
 

@@ -8,9 +8,9 @@ That costs about two small reads for each such pack that is also on the disk, at
 
 **Void packs past a gap were not passed over.** `StandingPacks` followed the void branch from the order's position, pack by pack. But a node uploads its newest pack first, so a disaster under load leaves gaps.
 `audit` then called a sound bucket void, and a plan could not get past the void packs. The drill failed so in 3 of 4 runs.
-Now the last packs, and any that overlap, are judged by themselves: by a write that lies past an order and is dated before it, or by a void waypoint.
+Now each pack is judged by itself: by a write that lies past an order and is dated before it, or by a void waypoint.
 The test is `TestAVoidPackPastAGapIsPassedOver`, which fails without the fix.
 
 **A wrong guess.** I first took the second bug for a true gap in the bucket, and changed how the drill cuts the bucket short. A listing of the packs that passed for standing showed two for most segments.
 
-**What stays.** A void pack that is alone at its positions, with true packs after it, is not looked at. Its reader then fails there, as it would at the gap.
+**The first fix looked only at the last packs, and at any that overlap.** [That was too little](void-pack-among-true-ones.md).

@@ -93,6 +93,12 @@ func TestAVoidPackPastAGapIsPassedOver(t *testing.T) {
 	if standing, err := audit.StandingPacks(r.ctx, bucket.OpenFolder(folder, r.Genesis.ID()), done.Trust); err != nil || len(standing) > 0 {
 		t.Errorf("past a base of %d entries, these packs stand: %v (%v)", done.Plan.Base.Size, standing, err)
 	}
+	later := all[len(all)-1].Name
+	later.First, later.End = later.End, 2*later.End
+	r.must(os.WriteFile(filepath.Join(folder, later.String()), []byte("unread, and so not known to be void"), 0o600))
+	if standing, err := audit.StandingPacks(r.ctx, bucket.OpenFolder(folder, r.Genesis.ID()), done.Trust); err != nil || len(standing) != 1 || standing[0].Name != later {
+		t.Errorf("with a later pack, these stand: %v (%v)", standing, err)
+	}
 }
 
 func TestAVoidRotationIsMadeAgain(t *testing.T) {

@@ -119,6 +119,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 	var done *drill.Recovered
 	var copies [2]merkle.Nodes // what survives each disaster
 	var keptAt [2]uint64
+	var ofFirstNodes []string // the packs in the bucket of bank2, with the void ones
 	for round := range 2 {
 		kept := fmt.Sprint("kept", round)
 		position := gateway.put("cargo", kept)
@@ -148,9 +149,11 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 		r.destroy(r.Nodes()...)
 		reopen := buckets["bank2"].Shut() // A killed node's last upload may still be in its socket.
 		if round > 0 {                    // as if its later uploads had not arrived
-			r.losePacksFrom(stored, buckets["bank2"], done)
+			r.losePacksFrom(stored, buckets["bank2"], ofFirstNodes)
 			copies[round], err = audit.OpenPacks(r.ctx, r.open(buckets["bank2"]), done.Trust)
 			r.must(err)
+		} else {
+			ofFirstNodes = buckets["bank2"].Packs()
 		}
 
 		done, err = r.drill(r.ctx, source)
@@ -229,19 +232,13 @@ func (r *rig) standingPacks(b *badbucket.Bucket, done *drill.Recovered) []pack.O
 	return packs
 }
 
-// losePacksFrom leaves, past a position, only packs that can be shown to be void. Some void ones can be told only
-// beside the true ones, and a plan rightly takes those for unknown once the true ones are gone.
-func (r *rig) losePacksFrom(position uint64, b *badbucket.Bucket, done *drill.Recovered) {
-	for pass := 0; ; pass++ {
-		later := slices.DeleteFunc(r.standingPacks(b, done), func(o pack.Object) bool { return o.Name.First < position })
-		if len(later) == 0 {
-			return
-		}
-		r.t.Logf("pass %d loses %d of %d packs, up to %v", pass, len(later), len(b.Packs()), later[len(later)-1].Name)
-		for _, o := range later {
-			b.Lose(slices.DeleteFunc(b.Packs(), func(key string) bool { return !strings.HasSuffix(key, o.Name.String()) })...)
-		}
-	}
+// losePacksFrom loses the packs that begin at a position or later, but for some.
+func (r *rig) losePacksFrom(position uint64, b *badbucket.Bucket, spared []string) {
+	packs, err := bucket.ListPacks(r.ctx, r.open(b))
+	r.must(err)
+	b.Lose(slices.DeleteFunc(b.Packs(), func(key string) bool {
+		return slices.Contains(spared, key) || slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.First < position && strings.HasSuffix(key, o.Name.String()) })
+	})...)
 }
 
 // eventsOf reads the whole feed of a client's member.
