@@ -76,6 +76,9 @@ func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Even
 	if err != nil {
 		return unread(a, err)
 	}
+	if err := s.checkConsent(ctx, a, e, &bill.History); err != nil {
+		return err
+	}
 	if err = s.buildOn(ctx, a, e, &bill.History, bill.Position); err == nil && mayStrand {
 		err = s.checkTitlePasses(e, bill)
 	}

@@ -55,6 +55,9 @@ func (s actionSaver) fillCreditEvent(ctx context.Context, a *Action, e *trade.Ev
 	if err != nil {
 		return unread(a, err)
 	}
+	if err := s.checkConsent(ctx, a, e, &credit.History); err != nil {
+		return err
+	}
 	if err := s.buildOn(ctx, a, e, &credit.History, credit.Position); err != nil || !needsTerms {
 		return err
 	}
@@ -76,8 +79,8 @@ func (c *Client) CancelCredit(ctx context.Context, id string, options ...Option)
 	return c.doEvent(ctx, trade.OpCancel, id, options)
 }
 
-// AcceptAmendment agrees to the pending amendment or cancellation. Pass AtVersion to be sure that it is
-// the one that you have read.
+// AcceptAmendment agrees to the pending amendment or cancellation. It needs AtVersion if that has replaced
+// one which this member never answered.
 func (c *Client) AcceptAmendment(ctx context.Context, id string, options ...Option) (*Done, error) {
 	return c.doEvent(ctx, trade.OpAcceptAmendment, id, options)
 }

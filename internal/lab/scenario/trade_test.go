@@ -27,7 +27,8 @@ func TestWholeTradeLeavesNoContentOnNodes(t *testing.T) {
 		bank2    0 credit list --awaiting => credit $C is open; 1 listed
 		bank3    1 credit advise $C => only the bank named for it (bank2)
 		bank2    0 credit advise $C
-		bank2    0 credit confirm $C
+		bank2    2 credit confirm $C => name the version
+		bank2    0 credit confirm $C --version 4
 		bank1    0 credit cancel $C
 		shipper2 0 credit reject $C
 		shipper1 0 bill issue --file samples/bill.json --holder shipper2 --endorsee shipper2 --receipt issue.json
