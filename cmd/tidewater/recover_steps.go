@@ -274,7 +274,7 @@ func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) er
 			case recovery.RoleVoter:
 				fmt.Fprintf(w, "Installed in node %s, a new voter. Start it with 'tidewater node run'.\n", name)
 			case recovery.RoleEmptyVoter:
-				fmt.Fprintf(w, "Installed in node %s, but its empty data folder was not filled, since the node may have run. Put its data back if that exists. "+
+				fmt.Fprintf(w, "Installed in node %s, but its data folder is empty, half filled or damaged, and was not filled, since the node may have run. Put its data back if that exists. "+
 					"Otherwise it catches up only while a majority of the other voters runs.\n", name)
 			case recovery.RoleJoiner:
 				fmt.Fprintf(w, "Installed in node %s. The order does not name it, so it joins once the members have voted for it.\n", name)

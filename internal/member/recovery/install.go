@@ -43,7 +43,7 @@ type Role string
 // The roles.
 const (
 	RoleVoter      Role = "voter"       // the order names it, and it has been given the base
-	RoleEmptyVoter Role = "empty-voter" // the order names it, but it may have run and has lost its data, so it must catch up from the others
+	RoleEmptyVoter Role = "empty-voter" // the order names it, but it may have run and lacks its data, so it must catch up from the others
 	RoleJoiner     Role = "joiner"      // it gets the ledger from the others
 )
 
@@ -66,7 +66,7 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 		if err != nil {
 			return nil, err
 		}
-		lock, err := holdStopped(n)
+		lock, err := n.Lock()
 		if err != nil {
 			return nil, err
 		}
@@ -123,11 +123,15 @@ func (in *Installation) examine(ctx context.Context, n *nodedir.Node) (role Role
 // examineVoter founds a disk only for a node that has never counted, since a wiped disk founded anew would pass for whole. A counter
 // that was lost is blank too. So once the order is installed, the counter must be the one that was begun then, and the node never started.
 func (in *Installation) examineVoter(n *nodedir.Node, installedBefore bool) (role Role, due bool, err error) {
-	filled := ledger.HoldsLog(vfs.Default, datadir.Config{FS: vfs.Default, Dir: n.DataDir}.LedgerDir())
+	ledgerDir := datadir.Config{FS: vfs.Default, Dir: n.DataDir}.LedgerDir()
+	filled := ledger.HoldsLog(vfs.Default, ledgerDir)
 	if installedBefore && filled {
 		// Until the node has run, its disk may be one that an interrupted refill has left half done.
-		if err := in.checkSameSigners(n); err != nil || !n.New() {
-			return RoleVoter, false, err
+		if err := in.checkSameSigners(n); err != nil {
+			return "", false, err
+		} else if !n.New() {
+			role, err = roleByDisk(ledgerDir)
+			return role, false, err
 		}
 	}
 	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
@@ -142,8 +146,20 @@ func (in *Installation) examineVoter(n *nodedir.Node, installedBefore bool) (rol
 		return "", false, fmt.Errorf("node %s is a new voter, and needs the base: name that file with --base", n.Settings.Name)
 	case !due && !filled:
 		return RoleEmptyVoter, false, nil
+	case !due:
+		role, err = roleByDisk(ledgerDir)
+		return role, false, err
 	}
-	return RoleVoter, due, nil
+	return RoleVoter, true, nil
+}
+
+// roleByDisk is for a voter that has a log, and may not be filled any more. The last step of filling stamps the disk, as catching up does.
+func roleByDisk(ledgerDir string) (Role, error) {
+	stamp, err := ledger.PeekStamp(vfs.Default, ledgerDir, ledger.Options{})
+	if stamp == (platform.Stamp{}) {
+		return RoleEmptyVoter, err
+	}
+	return RoleVoter, err
 }
 
 // checkSameSigners refuses to pass off one order of a plan for another that is in a voter's ledger already.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -173,7 +172,7 @@ func (s *Signer) Sign(p *Plan) (*Signature, error) {
 		if err != nil {
 			return nil, err
 		}
-		lock, err := holdStopped(n)
+		lock, err := n.Lock()
 		if err != nil {
 			return nil, err
 		}
@@ -227,13 +226,4 @@ func (s *Signer) checkDeclared(p *Plan, declared []string) error {
 		}
 	}
 	return nil
-}
-
-// holdStopped keeps a node from starting until the result is closed.
-func holdStopped(n *nodedir.Node) (io.Closer, error) {
-	lock, err := n.Lock()
-	if err != nil {
-		return nil, fmt.Errorf("node %s seems to be running: stop it first (%w)", n.Settings.Name, err)
-	}
-	return lock, nil
 }
