@@ -71,4 +71,17 @@ func TestBucketsThat040FilledServeThisRelease(t *testing.T) {
 	for _, url := range urls {
 		n.run("audit " + url + " --genesis net/genesis.json")
 	}
+
+	t.Log("an export stands in for such a bucket, but only if that fails")
+	n.run("export --as net/auditors/auditor1 --out whole")
+	check(t, n.Down())
+	fills := func(want string) {
+		if said := n.runOn(n.binary, "node fill net/nodes/"+n.Nodes()[0]+" --from whole"); !strings.Contains(string(said), want) {
+			t.Errorf("node fill says %q", said)
+		}
+	}
+	fills("Filled in 0 entries")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "an old one")
+	fills("Filled in 262144 entries")
+	fills("Filled in 0 entries")
 }

@@ -13,6 +13,6 @@ The pack stays remote meanwhile, so the keeper drops the copy by its usual rules
 
 **Where else.** `Prove`, `Check` and the tree's hashes all ask `remoteReader`, where the fix is. The count of copies and `/readyz` had the same mistake.
 
-**Tests.** `TestACopyOfARemotePackServesWhileTheBucketIsDown` failed before the fix. `TestOldHistoryLivesInRealBuckets` now tries `node fill` and the link on real nodes, each by itself.
+**Tests.** `TestACopyOfARemotePackServesWhileTheBucketIsDown` failed before the fix. `TestOldHistoryLivesInRealBuckets` tries the link on real nodes, and `TestBucketsThat040FilledServeThisRelease` tries `node fill`.
 
 **Cost.** `node fill` now calls the bucket. Without the node's credentials it copies the remote packs to the disk for nothing.
