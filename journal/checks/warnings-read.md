@@ -16,7 +16,7 @@ The question was whether a user who ignores the warning gets a wrong result, a l
 | Keep receipts, and back up the salt secret. Keep `profile.json`, dossiers and buckets secret. | Stay. Files are made private, and no command overwrites a proof. |
 | Check that the holder in a dossier is the party that you deal with. | Stays. Only the reader knows that party, and the verdict names the holder. |
 | A stale read and "not now" are not checked by a second node. | Stays. The first is asked for by name, and the second promises nothing. |
-| Do not rotate a feed's file with `copytruncate`. | Stays. The feed notices, and goes back or stops. |
+| Do not rotate a feed's file with `copytruncate`. | Stays. The feed notices, and gives those events again. |
 | In another browser, a form that is filled in anew makes a new write. | Stays. Two presentations may be meant, and a bill can back only one. |
 | Never copy a node's keys or counter. Never vouch falsely. | Stay. They take an operator's own act, and are [known issues](../../README.md#known-issues) for odd sets. |
 | Without an anchor or an order, a verifier can be misled. | Stay, as known issues. `verify` says when it had no anchor. |

@@ -22,6 +22,6 @@ func TestNoDefaultConsentsToTermsThatHaveReplacedOthers(t *testing.T) {
 		bank1    0 credit cancel bank1/C
 		bank2    0 credit accept bank1/C
 		shipper2 2 credit accept bank1/C => name the version
-		shipper2 0 credit show bank1/C => is open
+		shipper2 0 credit show bank1/C => its cancellation, accepted by the confirmer
 		shipper2 0 credit accept bank1/C --version 6`)
 }
