@@ -150,12 +150,12 @@ func (s *step) unlockBills(c *Credit, d *Drawing) error {
 		if b.Version != named.Version || b.Credit != d.Credit || b.Drawing != d.Number {
 			panic(fmt.Sprintf("%s, yet %s", d.Summary(), b.Summary()))
 		}
+		s.noteBystandersOf(&b, c)
 		if d.State == Honoured {
 			if err := s.payFor(&b, c); err != nil {
 				return err
 			}
 		}
-		s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
 		b.lock("", "")
 		s.saveBill(key, &b, true)
 	}

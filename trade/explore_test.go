@@ -67,7 +67,12 @@ func (x *explorer) try(v *view, m move) (state, entry.Write, error) {
 	if !v.version1 && !x.offers { // Version 2 differs only by the row for feeds, so all other laws are proved of it too.
 		earlier, second := v.state, *roster
 		second.ApplyVersion = 2
-		if errOf2 := Apply(&earlier, at, &second, w); earlier.rows != next.rows || fmt.Sprint(errOf2) != fmt.Sprint(err) {
+		errOf2 := Apply(&earlier, at, &second, w)
+		// Its one other difference is that a successor's presentation of its own bill waits for version 5.
+		denial, denied := errors.AsType[*rules.Denial](errOf2)
+		waits := denied && !denial.Final && denial.Rule == RuleApplyVersion && e.Op == OpPresent && e.For != "" && !isFinal(err) &&
+			slices.ContainsFunc(e.Bills, func(b BillVersion) bool { return v.bills[slices.Index(billIDs, b.ID)].Holder.Member == m.signer })
+		if !waits && (earlier.rows != next.rows || fmt.Sprint(errOf2) != fmt.Sprint(err)) {
 			panic(fmt.Sprintf("versions 2 and 3 differ on %+v: %v, and %v", e, errOf2, err))
 		}
 	}

@@ -54,13 +54,15 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
 		ofOffer := OpTake <= m.Op && m.Op <= OpUnwind
+		// From version 5 a presented bill may lie with a successor of the presenter. The row for feeds tells that one.
+		inherited := m.row >= drawingRow && after.drawings[m.row-drawingRow].Presenter != b.Holder.Member
 		passes := x.judgeOffer(b, a, m, before.left, must)
 		must(told(b.Offer.To.Member) && told(a.Offer.To.Member), "the recipient of an offer is not told of: "+OpName(m.Op))
-		must((named(a.Holder.Member) || ofOffer && !passes) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
+		must((named(a.Holder.Member) || ofOffer && !passes || inherited && a.Holder == b.Holder) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
 		must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
 		must(told(b.Endorsee.Member) && told(a.Endorsee.Member), "an endorsee is not told of: "+OpName(m.Op))
 		if endsVersion1Fault := x.rises && !titled && b.State != Active; !endsVersion1Fault && !ofOffer {
-			must(named(b.Holder.Member), "under version 2, the last holder is not told of: "+OpName(m.Op))
+			must(named(b.Holder.Member) || inherited, "under version 2, the last holder is not told of: "+OpName(m.Op))
 			changed := a.Endorsee != b.Endorsee || a.State != b.State
 			must(!changed || named(b.Endorsee.Member) && named(a.Endorsee.Member), "under version 2, an endorsee is not told that its title ends or begins")
 		}
@@ -83,7 +85,8 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		must(!b.Pledged || byHolder && (m.Op == OpRelease || a.Pledged && a.Holder == b.Holder && a.State == Active && a.Credit == ""), "a pledge does not hold")
 		if m.Op == OpPresent {
 			owner := before.credits[(m.row-drawingRow)/2].Beneficiary
-			must(byHolder && (b.Holder == owner || b.Holder.Customer == ""), "a bill that is held for one customer draws the credit of another")
+			bySuccessor := m.who == owner.Member && m.who == before.left && b.Holder == Party{Member: before.successor, Customer: owner.Customer}
+			must(bySuccessor || byHolder && (b.Holder == owner || b.Holder.Customer == ""), "a bill that is held for one customer draws the credit of another")
 		}
 		if paidFor {
 			j := (m.row - drawingRow) / 2

@@ -50,24 +50,44 @@ func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {
 	case named.Version > b.Version:
 		return rules.NotNow(RuleFutureVersion, "the presentation builds on version %d: %s", named.Version, b.Summary())
 	}
-	if err := b.checkInHand(s.Member); err != nil {
+	presenter, inherited := s.Member, s.isWithSuccessor(&b, c)
+	if inherited {
+		presenter = s.signer
+	}
+	if err := b.checkInHand(presenter); err != nil {
 		return err
 	}
 	ownBank := b.Holder.Customer == "" && (s.Member == c.Nominated || s.Member == c.Advising)
 	switch {
 	case b.Pledged:
 		return b.refuse(RulePledged, "a pledged bill cannot be presented before its release")
-	case !s.version1() && b.Holder != c.Beneficiary && !ownBank:
+	case !s.version1() && b.Holder != c.Beneficiary && !ownBank && !inherited:
 		return b.refuse(RuleNotHolder, "a presented bill must be held by the beneficiary, "+c.Beneficiary.String()+", or by its bank in the bank's own name")
 	}
 	if err := worse(s.checkUnpaid(&b, c), s.checkNoOffer(&b)); err != nil {
 		return err
 	}
-	s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
+	if inherited && s.beforeVersion5() {
+		return rules.NotNow(RuleApplyVersion, "a successor can present a bill that it holds in its own name only from version 5 of apply, which the members have yet to put in force by vote")
+	}
+	s.noteBystandersOf(&b, c)
 	s.noteBystander(b.Offer.To.Member)
 	b.lock(d.Credit, d.Number)
 	s.saveBill(key, &b, true)
 	return nil
+}
+
+// isWithSuccessor tells whether the signer acts in the name of a credit's beneficiary, and holds a bill for the same customer
+// in its own. No new bill can get into a leaver's name.
+func (s *step) isWithSuccessor(b *Bill, c *Credit) bool {
+	return s.event.For == c.Beneficiary.Member && b.Holder == Party{Member: s.signer, Customer: c.Beneficiary.Customer}
+}
+
+// noteBystandersOf notes those with a part in a presented bill. Its holder is a party to the credit, or else a successor.
+func (s *step) noteBystandersOf(b *Bill, c *Credit) {
+	if s.noteBystander(b.Endorsee.Member); !c.includes(b.Holder.Member) {
+		s.noteBystander(b.Holder.Member)
+	}
 }
 
 // lock names the drawing that holds a bill, or none. Any offer has lapsed by then.

@@ -60,7 +60,8 @@ func (x *explorer) judgeState(v *view, n *node, must law) {
 			if j := slices.Index(billIDs, named.ID); d.Live() {
 				b := v.bills[j]
 				locks[j]++
-				must(b.Credit == d.Credit && b.Drawing == d.Number && b.State == Active && b.Holder.Member == d.Presenter, "a live drawing loses its bill")
+				inherited := d.Presenter == v.left && v.successor != "" && d.Presenter == c.Beneficiary.Member && b.Holder.Customer == c.Beneficiary.Customer
+				must(b.Credit == d.Credit && b.Drawing == d.Number && b.State == Active && (b.Holder.Member == d.Presenter || inherited), "a live drawing loses its bill")
 			}
 		}
 	}
