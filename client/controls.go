@@ -17,21 +17,21 @@ func (c *Client) ChangeControls(ctx context.Context, ref string, change governan
 }
 
 // passLimits gives a rotation's new key the limits of the old one. The same write leaves the old key none, or
-// for a moment one profile would have two keys, of which one could approve the other's writes.
-func (k keyChanger) passLimits(ctx context.Context, from, to uint32) error {
+// for a moment one profile would have two keys, of which one could approve the other's writes. It tells whether the new key is left with nothing to do but read.
+func (k keyChanger) passLimits(ctx context.Context, from, to uint32) (onlyReads bool, err error) {
 	roster, err := k.ledger.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
 	if err != nil {
-		return err
+		return false, err
 	}
 	old, known := roster.Key(k.profile.Name, from)
 	fresh, _ := roster.Key(k.profile.Name, to)
 	if !known || old.Limits.OnlyReads() || !fresh.Limits.OnlyReads() {
-		return nil // there is nothing to move, or the member has no controls, or an earlier try has done this
+		return fresh.Limits.OnlyReads(), nil // there is nothing to move, or the member has no controls, or an earlier try has done this
 	}
 	change := governance.ControlChange{Keys: []governance.KeyLimits{{Key: to, Limits: old.Limits.Spelled()}}}
-	if !old.Revoked {
+	if !old.Revoked || old.Limits != nil && roster.ApplyVersion >= governance.KeptLimitsVersion { // Otherwise any change does that.
 		change.Keys = append(change.Keys, governance.KeyLimits{Key: from})
 	}
 	_, err = k.ledger.Write(ctx, governance.ChangeControls(rand.Text(), change))
-	return err
+	return false, err
 }

@@ -51,9 +51,10 @@ func checkReceipt(saved *Saved, err error) error {
 // KeyChanged is how far a change of key has got. If it has a Saved and comes with an error, the ledger lists
 // the new key, and the same call again finishes the change.
 type KeyChanged struct {
-	Saved    *Saved // of the write that added the key
-	New, Old uint32 // the keys' numbers; only a rotation has an old one
-	Revoked  bool   // AddProfile made the profile earlier, and its key has been revoked since
+	Saved     *Saved // of the write that added the key
+	New, Old  uint32 // the keys' numbers; only a rotation has an old one
+	Revoked   bool   // AddProfile made the profile earlier, and its key has been revoked since
+	OnlyReads bool   // the rotation that this call has finished found no limits to move, so the new key needs ChangeControls
 }
 
 // AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
@@ -253,13 +254,13 @@ func (k keyChanger) replaceKey(ctx context.Context, p *Profile, old uint32) (cha
 	if change.Old = old; err != nil {
 		return change, err
 	}
-	if err := k.passLimits(ctx, old, change.New); err != nil {
+	if change.OnlyReads, err = k.passLimits(ctx, old, change.New); err != nil {
 		return change, err
 	}
 	if err := k.ensureRevoked(ctx, old); err != nil {
 		return change, err
 	}
-	if err := k.revokeAbandoned(ctx, p); err != nil {
+	if err := k.revokeAbandoned(ctx, p, &change); err != nil {
 		return change, err
 	}
 	if err := os.Remove(p.path(pendingKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -75,7 +75,7 @@ func (p *Profile) abandonPending(key sig.PublicKey) error {
 }
 
 // revokeAbandoned revokes those abandoned keys that the ledger has. One of them may hold the old key's limits by now.
-func (k keyChanger) revokeAbandoned(ctx context.Context, p *Profile) error {
+func (k keyChanger) revokeAbandoned(ctx context.Context, p *Profile, change *KeyChanged) error {
 	keys, err := p.abandonedKeys()
 	if len(keys) == 0 {
 		return err
@@ -89,7 +89,7 @@ func (k keyChanger) revokeAbandoned(ctx context.Context, p *Profile) error {
 		if !added || listed.Number == p.WriterKeyNumber { // The profile has kept a key whose HSM came back.
 			continue
 		}
-		if err := k.passLimits(ctx, listed.Number, p.WriterKeyNumber); err != nil {
+		if change.OnlyReads, err = k.passLimits(ctx, listed.Number, p.WriterKeyNumber); err != nil {
 			return err
 		}
 		if err := k.ensureRevoked(ctx, listed.Number); err != nil {

@@ -13,6 +13,9 @@ import (
 // ControlsVersion is the first version of apply in which a member can limit its keys, and demand approvals.
 const ControlsVersion = 4
 
+// KeptLimitsVersion is the first in which a revoked key keeps its limits until a rotation moves them.
+const KeptLimitsVersion = 5
+
 // AllEvents stands in a list of Events for every event, also for those of later versions.
 const AllEvents = "all"
 
@@ -127,16 +130,15 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 		return nil, rules.NotNow("unknown-member", "%s is not a member", c.Member)
 	}
 	m.Controls = cmp.Or(change.Controls, m.Controls, new(Controls))
-	for i := range m.Keys {
-		if m.Keys[i].Revoked { // its lists only take room
-			m.Keys[i].Limits = new(Limits)
-		}
-	}
 	for _, limited := range change.Keys {
 		i := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Number == limited.Key })
 		switch {
 		case limited.Key >= m.NextKey:
 			return nil, rules.NotNow("unknown-key", "%s has no key %d", m.Name, limited.Key)
+		case i >= 0 && m.Keys[i].Revoked && m.Keys[i].hasLists() && limited.OnlyReads(): // A rotation moves them to its new key.
+			if r.ApplyVersion < KeptLimitsVersion {
+				return nil, rules.NotNow("apply-version", "key %d of %s is revoked, and only from version %d of apply can a change name such a key", limited.Key, m.Name, KeptLimitsVersion)
+			}
 		case i < 0 || m.Keys[i].Revoked:
 			return nil, rules.Refuse("key-revoked", "key %d of %s is revoked", limited.Key, m.Name)
 		case m.Keys[i].Governance:
@@ -144,5 +146,25 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 		}
 		m.Keys[i].Limits = &limited.Limits
 	}
+	room := 0
+	if r.ApplyVersion >= KeptLimitsVersion {
+		room = MaxWriterKeys - len(slices.DeleteFunc(m.WriterKeys(), func(k Key) bool { return !k.hasLists() }))
+	}
+	m.forgetRevokedLimits(room)
 	return d.store(tx), nil
+}
+
+func (k Key) hasLists() bool { return k.Limits != nil && !k.Limits.OnlyReads() }
+
+// forgetRevokedLimits leaves their lists to so many revoked keys, the newest first. All others may then do nothing.
+func (m *Member) forgetRevokedLimits(room int) {
+	for i, key := range slices.Backward(m.Keys) {
+		switch {
+		case !key.Revoked:
+		case key.hasLists() && room > 0:
+			room--
+		default:
+			m.Keys[i].Limits = new(Limits)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -54,4 +55,33 @@ func TestWrongChangesOfControls(t *testing.T) {
 	earlier := *w.roster
 	earlier.ApplyVersion, w.roster = 3, &earlier
 	w.wantDenied(try(limit(1)), "apply-version", "version 4")
+}
+
+func TestARevokedKeyKeepsItsLimitsUntilTheyAreMoved(t *testing.T) {
+	for version := governance.ControlsVersion; version <= governance.KeptLimitsVersion; version++ {
+		w := newWorld(t, 12, 4)
+		under := *w.roster
+		under.ApplyVersion, w.roster = version, &under
+		const last = governance.MaxWriterKeys + 2
+		for key := uint32(1); key < last; key++ {
+			w.must(w.write("bank1", governance.ChangeControls(fmt.Sprint("limit", key), limit(key, "bill"))))
+			w.must(w.write("bank1", governance.AddKey(governancetest.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey()))))
+			w.must(w.write("bank1", governance.RevokeKey(key)))
+		}
+		move := governance.ChangeControls("move", limit(last-1))
+		if version < governance.KeptLimitsVersion {
+			w.wantDenied(w.write("bank1", move), "apply-version", "version 5")
+		}
+		w.must(w.write("bank1", governance.ChangeControls("other", limit(last, "credit"))))
+		for number := uint32(1); number < last; number++ { // The two oldest have had to make room.
+			if key, _ := w.roster.Key("bank1", number); key.Limits.MayWrite("bill.note") != (version == governance.KeptLimitsVersion && number > 2) {
+				t.Errorf("under version %d, key %d has the limits %v", version, number, key.Limits)
+			}
+		}
+		w.wantDenied(w.write("bank1", governance.ChangeControls("more", limit(last-1, "all"))), "key-revoked", "is revoked")
+		if version == governance.KeptLimitsVersion {
+			w.must(w.write("bank1", move))
+		}
+		w.wantDenied(w.write("bank1", governance.ChangeControls("again", limit(last-1))), "key-revoked", "is revoked")
+	}
 }

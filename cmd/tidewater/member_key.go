@@ -103,6 +103,9 @@ func (a *app) keyRotateCommand() *cobra.Command {
 		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
+		if change.OnlyReads {
+			progress("Key %d may only read, since the ledger has no limits of key %d to give it. Say what it may write with 'tidewater member key limit %[1]d'.", change.New, change.Old)
+		}
 		return a.printKeyChange(change, fmt.Sprintf("this profile got key %d, and key %d is revoked.", change.New, change.Old))
 	})
 	return cmd
