@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -120,17 +121,17 @@ func (c *Client) referredTo(ctx context.Context, row []byte) (*Event, error) {
 	if length <= 0 {
 		return nil, badRow(errors.New("the row of a reference names no position"))
 	}
-	saved, _, err := c.provedEvent(ctx, position)
+	saved, _, err := c.provedEvent(ctx, protocol.Receipt{Position: position})
 	return saved, err
 }
 
 // provedEvent returns the write at a position, and its verified receipt. If the entry is no write, the receipt comes with the error.
-func (c *Client) provedEvent(ctx context.Context, position uint64) (*Event, *receipt.Receipt, error) {
-	proof, err := c.Receipt(ctx, position)
+func (c *Client) provedEvent(ctx context.Context, call protocol.Receipt) (*Event, *receipt.Receipt, error) {
+	proof, _, err := c.receiptAt(ctx, call, false)
 	if err != nil {
 		return nil, nil, err
 	}
-	saved, err := Entry{Position: position, Bytes: proof.Entry}.Event()
+	saved, err := Entry{Position: call.Position, Bytes: proof.Entry}.Event()
 	if err != nil {
 		return nil, proof, badRow(err)
 	}

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -21,16 +20,12 @@ func TestWhatAClientIsToldWhoseNodesHaveAllRetired(t *testing.T) {
 		if client.ResultOf(err) != client.NotNow {
 			t.Fatalf("the read gives %v", err)
 		}
-		known.Bug(t, "stranded-client-not-told-of-seeds", func() error {
-			if !strings.Contains(err.Error(), "seeds") {
-				return known.Symptom("it is told only: %v", err)
-			}
-			return nil
-		})
+		if !strings.Contains(err.Error(), "seeds") {
+			t.Errorf("it is told only: %v", err)
+		}
 	})
 }
 
-// The gateway gives 503 for the one error, and 409 for the other.
 func TestALeaversPreviewOfAConflict(t *testing.T) {
 	r := startRig(t)
 	bill := r.issue(r.open("shipper1"), "A", "bank1").Event.Document
@@ -45,13 +40,12 @@ func TestALeaversPreviewOfAConflict(t *testing.T) {
 	if e, ok := errors.AsType[*client.Error](written); !ok || e.Rule != trade.RuleConflict {
 		t.Fatalf("the write gives %v", written)
 	}
-	known.Bug(t, "leavers-preview-says-not-now", func() error {
-		_, err := leaver.Preview(patiently(t), transfer("bank3"), client.AtVersion(1))
-		if result := client.ResultOf(err); result == client.NotNow && strings.Contains(err.Error(), "has left") {
-			return known.Symptom("the write is refused, and its preview says: %v", err)
-		} else if result != client.Refused {
-			return errors.Join(errors.New("the preview is not refused"), err)
-		}
-		return nil
-	})
+	_, err := leaver.Preview(patiently(t), transfer("bank3"), client.AtVersion(1))
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Result != client.Refused || e.Rule != trade.RuleConflict {
+		t.Errorf("the write is refused, and its preview says: %v", err)
+	}
+	_, err = leaver.Preview(patiently(t), client.Action{Event: trade.Event{Op: trade.OpPutRecord, Document: "key"}}, client.AtVersion(0))
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Result != client.WrongCall || e.Rule != trade.RuleMemberLeft {
+		t.Errorf("the preview of a record says: %v", err)
+	}
 }

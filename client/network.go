@@ -243,6 +243,8 @@ func (w *network) obstacle(name string) *Error {
 		return errorf(NotNow, RuleNoAnswer, "node %s has not answered%s", name, detail)
 	case len(down) == 0:
 		return errorf(NotNow, RuleNoLeader, "no node leads")
+	case len(down) == len(w.nodes): // Nodes that have retired look just like that.
+		detail += `; if all these nodes have been replaced, add a present node's address to "seeds" in ` + settingsFile
 	}
 	return errorf(NotNow, RuleNoLeader, "no leader is in reach; no answer from %s%s", strings.Join(down, ", "), detail)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -59,6 +60,11 @@ func (c *Client) foretell(ctx context.Context, write entry.Write, forApproval bo
 		return errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
 	run, err := dryRunOf(ctx, c, write, forApproval)
+	if hasRule(err, RuleForbidden) && write.Op == trade.OpPutRecord {
+		if own, unread := c.ownMember(ctx); unread == nil && own.Left { // Without the row, a refusal cannot be told from a repeat.
+			return errorf(WrongCall, trade.RuleMemberLeft, "%s has left, so it can neither write nor preview a record; a write that was saved before still gives its receipt", own.Name)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -86,7 +92,8 @@ func (p *Preview) denied(denial *rules.Denial) *Error {
 
 // checkRepeats requires that the entry which has used the write's version or reference is this same write.
 func (p *Preview) checkRepeats(ctx context.Context, c *Client, earlier rules.Earlier) error {
-	first, _, err := c.provedEvent(ctx, earlier.Position)
+	// A member that has left gets another's entry only by naming its document.
+	first, _, err := c.provedEvent(ctx, protocol.Receipt{Position: earlier.Position, Document: trade.Key(trade.KindOf(p.Details.Op), p.Details.Document)})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -11,7 +12,7 @@ import (
 // SaltedReceipt returns the receipt of one of the member's own writes, with the salt of the file that it commits to, and its event.
 // It writes nothing. It serves a writer that has lost its receipt, or whose write another key has approved.
 func (c *Client) SaltedReceipt(ctx context.Context, position uint64, file *document.Document) (*receipt.Receipt, *trade.Event, error) {
-	saved, proof, err := c.provedEvent(ctx, position)
+	saved, proof, err := c.provedEvent(ctx, protocol.Receipt{Position: position})
 	if proof == nil {
 		return nil, nil, err
 	} else if err != nil {
