@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -104,17 +103,6 @@ func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 }
 
 func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
-	effort.Long(t)
-	met := false
-	for try := 0; try < 3 && !met && !t.Failed(); try++ { // A node that has the row in memory reads nothing, and so shows nothing.
-		t.Run(fmt.Sprint("network ", try), func(t *testing.T) { met = hangTheLeadersReads(t) })
-	}
-	if !met && !t.Failed() {
-		t.Error("no write made the leader read its disk")
-	}
-}
-
-func hangTheLeadersReads(t *testing.T) (met bool) {
 	w, fs := newWardWithHungReads(t)
 	eventually(t, func() error {
 		leader, err := w.Leader(patient(t))
@@ -127,7 +115,7 @@ func hangTheLeadersReads(t *testing.T) (met bool) {
 
 	fs.hangs.Store(true)
 	if w.updateCold("second"); !fs.met.Load() {
-		return false
+		t.Fatal("the write has made the leader read nothing")
 	}
 	eventually(t, func() error {
 		if _, body := get(t, w.Network, "n3", "/readyz"); strings.HasPrefix(body, "ok") {
@@ -135,5 +123,4 @@ func hangTheLeadersReads(t *testing.T) (met bool) {
 		}
 		return nil
 	})
-	return true
 }

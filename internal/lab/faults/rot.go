@@ -20,12 +20,13 @@ const (
 	archiveFiles = packtest.Pattern
 	// packIndexes matches the same files, and stands for their indexes.
 	packIndexes = "ledger/./archive/*.pack"
+	feedsFile   = "state/feeds" // A node has none until its first segment is full.
 )
 
 // storedFiles are the kinds of file in docs/storage.md, under a node's data folder.
 var storedFiles = []string{
 	"ledger/*.log", "state/store/*.table", packIndexes, "ledger/*.base", archiveFiles,
-	"state/store/manifest", "ledger-id", "state/feeds", "../../../platform/NODE.counter",
+	"state/store/manifest", "ledger-id", feedsFile, "../../../platform/NODE.counter",
 }
 
 // rot flips one bit in a node's files, while it runs or after a kill or a clean stop. Every other round
@@ -94,7 +95,11 @@ func (d *damage) strike() {
 	}
 	flip, flipped := d.flip()
 	d.revive(d.node)
-	if !flipped {
+	if !flipped && d.pattern == feedsFile {
+		d.begin(record.Fault{Kind: "no-feeds-to-flip", Nodes: []string{d.node}})()
+		return
+	} else if !flipped {
+		d.Incident("no bit was flipped in %s of %s, which has no such file or entry", d.pattern, d.node)
 		return
 	}
 	d.Say("flipped a bit in %s of %s, at byte %d", flip.File, d.node, flip.Offset)

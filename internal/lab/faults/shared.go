@@ -17,10 +17,22 @@ import (
 // killed, or lose power. Then that happens again, and all states but one are damaged meanwhile. Each time the ledger
 // must go on. In the end one copy of the entry turns up, so that the history can be judged.
 func sharedDamage(l *local, round int) {
+	for try := range maxLosses { // A node that still has the entry in its log mends all the others.
+		if l.loseEverywhere(round+2*try) || !l.settle() {
+			return
+		}
+	}
+	l.Incident("in %d tries no entry was lost on every voter", maxLosses)
+}
+
+const maxLosses = 4
+
+// loseEverywhere plays sharedDamage once, and tells whether no voter had the entry throughout.
+func (l *local) loseEverywhere(round int) (lost bool) {
 	d := &damage{local: l, spot: l.draw.Float64(), bit: l.draw.IntN(8)}
 	l.grow()
 	if d.aim(l.draw.Float64() / 2); d.target == nil {
-		return
+		return false
 	}
 	if round == 0 { // Otherwise a young ledger's nodes would find the entry in their logs or their memory.
 		newDisks(l, round)
@@ -38,7 +50,7 @@ func sharedDamage(l *local, round int) {
 	}
 	if len(flips) == 0 {
 		l.Incident("no voter has archived position %d", d.target.Position)
-		return
+		return false
 	}
 	for _, name := range order { // A reader meets the damage sooner than the scrub.
 		ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
@@ -60,12 +72,14 @@ func sharedDamage(l *local, round int) {
 			break
 		}
 	}
+	lost = !slices.ContainsFunc(order, func(name string) bool { d.node = name; return d.archived() })
 	last := flips[len(flips)-1]
 	l.must(l.Stop(last.Node))
 	if err := packtest.Flip(last.File, last.Offset, d.bit); !errors.Is(err, os.ErrNotExist) { // A pack goes once others have its entries.
 		l.must(err)
 	}
 	l.revive(last.Node)
+	return lost
 }
 
 // endAll cuts the power of some nodes at once, or kills them.

@@ -8,7 +8,7 @@ it was ready.
 **Cause.** Not shown. The write needed no read that hung, so the node probably had the row in its memory. 222 more runs on crowded cores did
 not repeat it.
 
-**Fix.** The test notes whether a read has hung. If none has, it sets the case up again on a new network, and fails if three networks meet
-none. Its demands on a node whose read hangs are unchanged. It also keeps that node's log.
+**Fix.** At first the test tried up to three networks. Its set-up has since gained a restart, because a node that stops before its last certificate is synced replays the row into memory.
+The retries are gone, and a write that meets no read fails the test. It passed 12 runs of 12 on crowded cores. The supposed cause has not been forced.
 
 **Cost.** None.
