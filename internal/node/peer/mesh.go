@@ -39,7 +39,7 @@ const (
 type Handler interface {
 	// Receive gets each lane's frames in order, and at most once. They are its to keep. An error drops the link.
 	Receive(from string, lane Lane, frame []byte) error
-	// LinkUp says that frames now travel to the node by a new link. Earlier ones may have been lost.
+	// LinkUp says that frames now travel to the node by a new link, or that one of several links has ended. Earlier frames may have been lost, either way.
 	LinkUp(name string)
 	// LinkDown says that no link to the node is left.
 	LinkDown(name string)
@@ -321,7 +321,7 @@ func (m *Mesh) remove(l *link) {
 		if time.Since(l.began) > tick { // else a peer that drops every link would be dialled without a pause
 			m.lost.Raise()
 		}
-	} else if at == left {
+	} else { // the peer may have been sending on a link that this end took for a spare
 		m.handler.LinkUp(name)
 	}
 }

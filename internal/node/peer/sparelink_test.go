@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // The peer may have seen the two dials cross, and so have sent its verdicts on the link that this end takes for a spare.
@@ -21,10 +20,8 @@ func TestTheEndOfASpareLinkHasWritesSentAgain(t *testing.T) {
 		m.add(links[i])
 		heard.await(t, "n2 up")
 	}
-	known.Bug(t, "lead4-crossed-dials-lose-verdicts", func() error {
-		if m.remove(links[0]); len(heard) == 0 {
-			return known.Symptom("the node is not told that frames may have been lost")
-		}
-		return nil
-	})
+	if m.remove(links[0]); len(heard) == 0 {
+		t.Fatal("the node is not told that frames may have been lost")
+	}
+	heard.await(t, "n2 up")
 }
