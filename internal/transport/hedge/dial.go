@@ -94,9 +94,15 @@ func (d *Dialer) resolve(ctx context.Context, host string) ([]string, error) {
 func (d *Dialer) lookUp(ctx context.Context, host string, n *name) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	addresses, err := Race[[]string]{Pause: 2 * dialPause, Attempt: func(ctx context.Context, _ int) ([]string, error) {
+	servers := nameservers{connect: new(net.Dialer).DialContext}
+	addresses, err := Race[[]string]{Pause: 2 * dialPause, Attempt: func(ctx context.Context, number int) ([]string, error) {
 		if d.lookup != nil {
 			return d.lookup(ctx, host)
+		}
+		if number > 0 { // Only the system's own order of servers may decide that a name is unknown.
+			if found, err := servers.only(number%mostNameservers).LookupHost(ctx, host); err == nil {
+				return found, nil
+			}
 		}
 		return new(net.Resolver).LookupHost(ctx, host)
 	}}.Repeat(ctx)
