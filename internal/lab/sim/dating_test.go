@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
@@ -116,9 +117,40 @@ func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 		s.startAllAhead(30 * day)
 		began := s.now
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
-		known.Bug(t, "lead4-long-outage-delays-writes", func() error { return known.Excess("its wait", s.now-began, promisedWait, 12*time.Second) })
+		known.Bug(t, "weeks-off-delay-writes", func() error { return known.Excess("its wait", s.now-began, promisedWait, 12*time.Second) })
 		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
 	})
+}
+
+func TestTheFirstWriteAfterALongOutageIsInTime(t *testing.T) {
+	for outage, told := range map[time.Duration]bool{2 * day: false, 13 * day: false, 30 * day: true, 59 * day: true} {
+		t.Run(outage.String(), func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.membersTellTime, s.membersSkew = told, outage
+				s.startAllAhead(outage)
+				s.expect(s.writesWithin(promisedWait), "a write commits")
+				s.expectLedgerTime(outage)
+			})
+		})
+	}
+}
+
+func TestMembersDoNotEndTheWaitForALeap(t *testing.T) {
+	for name, c := range map[string]struct {
+		leap  time.Duration
+		leads map[string]entry.Time
+	}{
+		"if only one of two agrees": {30 * day, map[string]entry.Time{"bank1": 0, "bank2": rightBesideFast}},
+		"if it is of a year":        {year, map[string]entry.Time{"bank1": 0, "bank2": 0, "bank3": 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.membersTellTime, s.membersSkew, s.memberLeads = true, c.leap, c.leads
+				s.startAllAhead(c.leap)
+				s.expect(!s.writesWithin(9*time.Second), "no write is taken")
+			})
+		})
+	}
 }
 
 // Otherwise a quiet month would look like an outage, and the next write would wait.
@@ -309,10 +341,30 @@ func TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime(t *te
 func TestSuchVotersTakeATailThatFollowsAQuietSpellInTime(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		s.startWithSlowClocksAndAnOldLog(0)
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+	}, longWrong)
+}
+
+// No certified entry bears out the date of the write that ends an outage.
+func TestSuchVotersTakeTheFirstWriteAfterAnOutageInTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.save(1)
+		s.settle()
+		s.kill(4, 5)
+		s.startAllAhead(20 * time.Minute)
+		s.runFor(3 * time.Second)
+		leader := s.leader()
+		other := leader%3 + 1
+		s.block(sentTo(other), hasEntries)
+		s.write(leader)
+		s.runFor(100 * ms)
+		s.kill(leader, other)
+		s.machine(4).skew, s.machine(5).skew = -time.Hour, -time.Hour
+		s.restart(4, 5)
 		began := s.now
 		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
 		known.Bug(t, "slow-clocks-and-old-log", func() error { return known.Excess("the first write's wait", s.now-began, promisedWait, 6*time.Second) })
-	}, longWrong)
+	})
 }
 
 func TestAFollowerThatHearsOnlyTheLeaderTellsThePresentTime(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/known"
 )
 
@@ -194,16 +195,24 @@ func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
 	}
 }
 
-// To the leader this looks the same as the story in which that follower lies after an outage.
 func TestMembersThatAllReachOneFollowerHoldLedgerTime(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	lead := func(s *stage, others ...int) time.Duration {
 		s.startAllAhead(5 * time.Hour)
+		s.restart(others...)
 		s.runFor(2 * time.Second)
 		s.membersReach = []int{s.leader()%3 + 1}
 		s.runFor(2 * time.Second)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
-		ahead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
-		known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", ahead, 5*time.Minute, 5*time.Hour) })
+		return time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
+	}
+	t.Run("in an odd set", func(t *testing.T) {
+		story(t, 3, func(s *stage) { s.expect(lead(s) <= 0, "ledger time is not ahead") })
+	})
+	// To the leader this looks the same as the story in which that follower lies after an outage.
+	t.Run("in an even set", func(t *testing.T) {
+		story(t, 4, func(s *stage) {
+			known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", lead(s, 4), 5*time.Minute, 5*time.Hour) })
+		})
 	})
 }
 
@@ -265,21 +274,54 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 	t.Run("in an even set", func(t *testing.T) {
 		story(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
 	})
-	// To the voters this looks the same as two fast clocks, which are a minority too.
-	for _, told := range []bool{false, true} {
-		t.Run(fmt.Sprint("in an odd set, with members: ", told), func(t *testing.T) {
+	for name, tell := range map[string]func(*stage){
+		"every node":      func(s *stage) { s.membersTellTime = true },
+		"their own nodes": func(s *stage) { s.ownerAlone, s.membersReach = true, []int{1, 2, 3} },
+	} {
+		t.Run("in an odd set, with members at "+name, func(t *testing.T) {
 			story(t, 5, func(s *stage) {
-				s.membersTellTime, s.membersSkew = told, 2*time.Minute
-				known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
+				tell(s)
+				s.membersSkew = 2 * time.Minute
+				s.expect(lag(s, 5) < time.Second, "it is dated right")
+			})
+		})
+	}
+	// To the voters this looks the same as two fast clocks, which are a minority too.
+	t.Run("in an odd set, without members", func(t *testing.T) {
+		story(t, 5, func(s *stage) {
+			known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
+		})
+	})
+}
+
+func TestAMinoritysFastVotersAndClientsMoveNoLedgerTime(t *testing.T) {
+	for name, leads := range map[string]map[string]entry.Time{
+		"they are most of the members that speak": {"bank1": rightBesideFast, "bank2": 0, "bank3": 0},
+		"no other member speaks":                  {"bank2": 0, "bank3": 0},
+		"half of the members are fast":            {"bank1": rightBesideFast, "bank2": 0, "bank3": 0, "bank4": 0, "bank5": rightBesideFast, "shipper1": rightBesideFast},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				s.free, s.membersTellTime, s.membersSkew, s.memberLeads = true, true, 5*time.Hour, leads
+				s.restartAhead(2, 3)
+				s.runFor(2 * time.Second)
+				s.kill(4, 5)
+				s.runFor(3 * time.Second)
+				s.expect(s.writesWithin(promisedWait), "a write commits")
+				s.expectLedgerTime(0)
 			})
 		})
 	}
 }
 
+// rightBesideFast is the lead of a right clock over a median that is five hours fast.
+const rightBesideFast = entry.Time(-5 * time.Hour / ms)
+
 // Of two members, the later clock is their median.
 func TestOneMembersFastVoterAndClientMoveNoLedgerTime(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.free, s.membersTellTime, s.membersSkew = true, true, 5*time.Hour
+		s.memberLeads = map[string]entry.Time{"bank1": rightBesideFast, "bank2": 0}
 		s.restartAhead(2)
 		s.runFor(2 * time.Second)
 		s.kill(3)

@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
 )
 
@@ -116,6 +117,7 @@ type world struct {
 	membersReach    []int // or only these nodes, counted from 1
 	ownerAlone      bool  // a node hears only the member that owns it
 	membersSkew     time.Duration
+	memberLeads     map[string]entry.Time // of those that a node hears, or nil for three that agree
 
 	trace       io.Writer
 	counts      map[string]int

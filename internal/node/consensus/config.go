@@ -16,6 +16,8 @@ type Now struct {
 	Members entry.Time    // the median of the members' clocks, or 0 if too few have told theirs
 	// OwnerAlone says that Members is only the clock of the member that owns this node.
 	OwnerAlone bool
+	// MemberLeads has how far the clock of each of those members is ahead of Members. It never changes.
+	MemberLeads map[string]entry.Time
 }
 
 // Config describes one start of one node.

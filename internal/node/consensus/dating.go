@@ -14,15 +14,16 @@ import (
 // agree, and only once they have kept to that for a while.
 
 const (
-	// An idle leader dates a root entry this often, so a longer pause in the log means that it could not commit.
-	idleRootAfter = time.Hour
+	// longestIdle is how old the log of a working leader can be: one that puts a leap off, or one of release 0.4.0.
+	longestIdle = time.Hour
 	// A pause that is longer than this is a leap. The network may have been off, or its clocks may be wrong.
 	longestPause = 24 * time.Hour
 	// The wait for a leap is in seconds, and grows with the square of its length: an outage of a month is
 	// plausible, and one of a year is not.
 	month             = 30 * 24 * time.Hour
 	leapWaitForAMonth = 10
-	leastLeapWait     = 5
+	// The members' clocks can cut the wait short for a pause up to this long. That wait is too short for an operator to act in.
+	longestBorneOut = 2 * month
 	// Ledger time begins at 0, and stays near that until a leader knows a majority's clocks. The first real date is no leap.
 	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
@@ -40,9 +41,11 @@ type dater struct {
 
 	informedSince, informedUntil time.Duration // the present stretch in which it has known a majority's clocks
 
-	members      entry.Time // the offset of their clocks; see weighMembers
-	membersHeard bool
-	toldMembers  bool // its last pings had the members' time
+	owner         string       // the member that owns this node
+	memberOffsets []entry.Time // of the clock of each member that has told the time, in order
+	members       entry.Time   // the offset of their clocks; see weighMembers
+	membersHeard  bool
+	toldMembers   Traits // what its last pings said of the members' time
 }
 
 // leap is the wait before ledger time crosses a long pause. Every node counts it, so that a new leader need not begin anew.
@@ -68,8 +71,9 @@ func (d *dater) compareClocks(leads bool) {
 		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
 			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
 			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept, nor outweigh
-			// half of an even set, which is no minority either. The members' time may be one member's, so it only holds time back.
-			borneOut := k.check.steady
+			// half of an even set, which is no minority either. Members count only if they are as many as a majority of the set,
+			// since a member's voter and clients may share one wrong clock.
+			borneOut := max(k.check.steady, d.reachedByMembers(set.Majority()))
 			if half := (len(set.Voters) + 1) / 2; half <= len(offsets) && len(offsets) < len(set.Voters) {
 				borneOut = max(borneOut, offsets[len(offsets)-half])
 			}
@@ -113,7 +117,10 @@ func (d *dater) watchLeap(leads bool) {
 		*l = leap{from: d.log.Time(), seenAt: d.clock.now}
 	}
 	months := float64(undated) / float64(month)
-	wait := min(d.timing.JumpWait, time.Duration(max(leastLeapWait, leapWaitForAMonth*months*months))*time.Second)
+	wait := min(d.timing.JumpWait, max(hearMembersFor, time.Duration(leapWaitForAMonth*months*months)*time.Second))
+	if undated <= longestBorneOut && between(d.reachedByMembers(2), d.clock.earlyMedian) <= clockSlack {
+		wait = min(wait, hearMembersFor)
+	}
 	l.wait = max(0, wait-d.clock.since(l.seenAt))
 	if leads && l.wait > 0 && !l.logged {
 		l.logged = true
@@ -127,7 +134,7 @@ func (d *dater) watchLeap(leads bool) {
 func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
 	if l := c.peers.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.peers.knowsClock(c.leader()) {
-		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(idleRootAfter)).Add(c.timing.MaxAhead)
+		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(longestIdle)).Add(c.timing.MaxAhead)
 		return max(c.dater.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
 	}
 	return c.dater.ledgerTime()
@@ -147,6 +154,12 @@ func (d *dater) ledgerTime() entry.Time {
 		return d.log.Time()
 	}
 	return max(d.log.Time(), d.medianTime())
+}
+
+// isStale tells whether an idle leader owes a root entry of that date. The next write's date must be within MaxAhead of a
+// certified one, since a voter that starts with a slow clock has nothing else to judge it by.
+func (d *dater) isStale(date entry.Time) bool {
+	return between(d.log.Time(), date) > d.timing.MaxAhead/2
 }
 
 // latestFair is the offset of this node's own clock or of the voters' median, whichever is later.

@@ -1,12 +1,9 @@
 package consensus
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/governance"
 )
 
 // To the voters, a start with every clock hours ahead looks the same as the end of a long outage. So a leap of ledger time needs
@@ -36,37 +33,8 @@ func (x *crossCheck) limit(offset, members entry.Time, heard bool) entry.Time {
 	return offset
 }
 
-const (
-	// hearMembersFor is how long a node makes no leap once a majority is back. Clients that have no leader dial four times a second.
-	hearMembersFor = time.Second
-	// membersKeptFor is how long another node's word of the members' time counts. It outlasts that node's restart.
-	membersKeptFor = 10 * time.Minute
-)
-
-func (d *dater) heardMembers(from string, m *Message) {
-	if l := d.peers.link(from); m.Members != 0 {
-		l.membersOffset, l.membersUntil = d.clock.offsetOf(m.Members), d.clock.reading.Elapsed+membersKeptFor
-		d.weighMembers()
-	}
-}
-
-// weighMembers finds the members' time as all nodes have heard it, since a member need reach only its own. Each member's nodes
-// have one word. One member's word alone does not count, or it could hold ledger time back after an outage.
-func (d *dater) weighMembers() {
-	k, byOwner := d.clock, map[string]entry.Time{}
-	directory := d.log.Roster().Directory()
-	for _, node := range directory.Nodes {
-		if l := d.peers.links[node.Name]; l != nil && node.Role != governance.Retired && k.reading.Elapsed < l.membersUntil {
-			byOwner[node.Owner] = l.membersOffset
-		}
-	}
-	if own, _ := directory.Node(d.peers.own); k.reading.Members != 0 {
-		byOwner[own.Owner] = k.offsetOf(k.reading.Members)
-	}
-	if d.membersHeard = k.reading.Members != 0 && !k.reading.OwnerAlone || len(byOwner) >= 2; d.membersHeard {
-		d.members = slices.Sorted(maps.Values(byOwner))[len(byOwner)/2]
-	}
-}
+// hearMembersFor is how long a node makes no leap once a majority is back. Clients that have no leader dial four times a second.
+const hearMembersFor = time.Second
 
 func (d *dater) noteInformed() {
 	if d.clock.now >= d.informedUntil {

@@ -41,7 +41,7 @@ func (c *Core) ping() {
 	if roster.Target != nil && roster.DecidedAt != c.pingedFor { // a transition waits for the answers
 		c.pingAt, c.pingedFor = c.clock.now, roster.DecidedAt
 	}
-	if heard := c.clock.reading.Members != 0; heard != c.dater.toldMembers {
+	if heard := c.dater.membersTraits(); heard != c.dater.toldMembers {
 		c.pingAt, c.dater.toldMembers = c.clock.now, heard
 	}
 	if !c.clock.due(c.pingAt) {
@@ -67,7 +67,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	if !l.owesPong {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
-	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts)
+	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts) | c.dater.membersTraits()
 	c.send(name, &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
 		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dater.medianToTell(), Starting: c.starting(),

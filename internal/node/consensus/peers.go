@@ -53,6 +53,7 @@ type link struct {
 
 	membersOffset entry.Time    // of the members' clocks, by its last ping that had them
 	membersUntil  time.Duration // the reading of Now.Elapsed at which that word ends
+	membersTraits Traits        // of that ping
 }
 
 // longerBack is how much longer than usual the peer's last message was under way.

@@ -20,7 +20,7 @@ const (
 // work. They check those while the rest gathers. See journal/decisions/round-traced.md.
 func (c *Core) seal() {
 	l := c.leading
-	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.dater.rootDate(c.leading.rootAsked)) > idleRootAfter
+	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || c.dater.isStale(c.dater.rootDate(l.rootAsked))
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}

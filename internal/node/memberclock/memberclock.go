@@ -23,12 +23,17 @@ type reading struct {
 
 func (r reading) at(moment time.Time) entry.Time { return r.clock.Add(moment.Sub(r.taken)) }
 
+// summary is the median of the readings, and how far each member's is ahead of it.
+type summary struct {
+	reading
+	leads map[string]entry.Time
+}
+
 // Table has the last reading of each member. The zero value is empty, and it is safe for concurrent use.
 type Table struct {
 	mu       sync.Mutex
 	byMember map[string]reading
-	median   atomic.Pointer[reading] // nil while too few members have spoken
-	alone    atomic.Bool
+	median   atomic.Pointer[summary] // nil while too few members have spoken
 }
 
 // Note takes a member's clock. A lone member counts only if it owns the node, since it could otherwise
@@ -42,7 +47,7 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 	}
 	t.byMember[member] = reading{now, clock}
 	maps.DeleteFunc(t.byMember, func(_ string, r reading) bool { return now.Sub(r.taken) > keptFor })
-	if t.alone.Store(len(t.byMember) == 1); t.alone.Load() && member != owner {
+	if len(t.byMember) == 1 && member != owner {
 		t.median.Store(nil)
 		return
 	}
@@ -51,19 +56,22 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 		clocks = append(clocks, r.at(now))
 	}
 	slices.Sort(clocks)
-	t.median.Store(&reading{now, clocks[len(clocks)/2]}) // of two in the middle the later, so that no one member holds time back
+	// Of two in the middle the later counts, so that no one member holds time back.
+	s := summary{reading{now, clocks[len(clocks)/2]}, map[string]entry.Time{}}
+	for name, r := range t.byMember {
+		s.leads[name] = r.at(now) - s.clock
+	}
+	t.median.Store(&s)
 }
 
-// IsOfOne tells whether only one member has spoken. The table may be nil.
-func (t *Table) IsOfOne() bool { return t != nil && t.alone.Load() }
-
-// Median returns the members' time at a moment, or 0 if it is not known. The table may be nil.
-func (t *Table) Median(moment time.Time) entry.Time {
+// Median returns the members' time at a moment, or 0 if it is not known. With it comes how far each member's clock is
+// ahead of that, which the caller must not change. The table may be nil.
+func (t *Table) Median(moment time.Time) (median entry.Time, leads map[string]entry.Time) {
 	if t == nil {
-		return 0
+		return 0, nil
 	}
-	if r := t.median.Load(); r != nil && moment.Sub(r.taken) <= keptFor {
-		return r.at(moment)
+	if s := t.median.Load(); s != nil && moment.Sub(s.taken) <= keptFor {
+		return s.at(moment), s.leads
 	}
-	return 0
+	return 0, nil
 }

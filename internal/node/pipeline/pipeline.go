@@ -52,7 +52,8 @@ type Clock struct {
 // Now reads the clock.
 func (c Clock) Now() replica.Now {
 	elapsed := time.Since(c.Began)
-	return replica.Now{Elapsed: elapsed, Wall: entry.TimeOf(c.Wall()), Members: c.Members.Median(c.Began.Add(elapsed)), OwnerAlone: c.Members.IsOfOne()}
+	members, leads := c.Members.Median(c.Began.Add(elapsed))
+	return replica.Now{Elapsed: elapsed, Wall: entry.TimeOf(c.Wall()), Members: members, OwnerAlone: len(leads) == 1, MemberLeads: leads}
 }
 
 // Pipeline is safe for concurrent use.

@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// A member need reach only its own node, so the nodes pass on what they hear of the members' clocks. Those clocks are weighed
+// in two ways. To hold ledger time back, the later of two counts. To bear the voters' clocks out, the earlier does.
+
+const (
+	// membersKeptFor is how long another node's word of the members' time counts. It outlasts that node's restart.
+	membersKeptFor = 10 * time.Minute
+	// sameTimeWithin allows for the time that the members' readings take to reach a node.
+	sameTimeWithin = time.Second
+)
+
+// membersTraits says in a ping whose time this node passes on. It is 0 if the node has none.
+func (d *dater) membersTraits() Traits {
+	now := &d.clock.reading
+	if now.Members == 0 {
+		return 0
+	}
+	lead, spoke := now.MemberLeads[d.owner]
+	return Said | OfSeveral.when(!now.OwnerAlone) | OwnerAgrees.when(spoke && lead.Add(sameTimeWithin) >= 0)
+}
+
+func (d *dater) heardMembers(from string, m *Message) {
+	if l := d.peers.link(from); m.Members != 0 {
+		l.membersOffset, l.membersUntil, l.membersTraits = d.clock.offsetOf(m.Members), d.clock.reading.Elapsed+membersKeptFor, m.Traits
+		d.weighMembers()
+	}
+}
+
+// weighMembers finds the members' time as all nodes have heard it. Each member's nodes have one word. One member's word alone
+// does not count, or it could hold ledger time back after an outage. But a set that bears no dishonest voter believes one
+// which says that it has heard two members.
+func (d *dater) weighMembers() {
+	k, roster := d.clock, d.log.Roster()
+	byOwner, byMember := map[string]entry.Time{}, map[string]entry.Time{}
+	ofSeveral, trusting := k.reading.Members != 0 && !k.reading.OwnerAlone, !slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
+	for _, node := range roster.Directory().Nodes {
+		if node.Name == d.peers.own {
+			d.owner = node.Owner
+		} else if l := d.peers.links[node.Name]; l != nil && node.Role != governance.Retired && k.reading.Elapsed < l.membersUntil {
+			byOwner[node.Owner] = l.membersOffset
+			ofSeveral = ofSeveral || trusting && l.membersTraits.has(OfSeveral) && isVoter(roster, node.Name)
+			if l.membersTraits.has(OwnerAgrees) {
+				byMember[node.Owner] = l.membersOffset
+			}
+		}
+	}
+	if k.reading.Members != 0 {
+		byOwner[d.owner] = k.offsetOf(k.reading.Members)
+		for member, lead := range k.reading.MemberLeads {
+			byMember[member] = byOwner[d.owner] + lead
+		}
+	}
+	d.memberOffsets = slices.Sorted(maps.Values(byMember))
+	if d.membersHeard = ofSeveral || len(byOwner) >= 2; d.membersHeard {
+		d.members = slices.Sorted(maps.Values(byOwner))[len(byOwner)/2]
+	}
+}
+
+// reachedByMembers returns the latest offset that most of the members who have told the time have reached, or 0. They must be at
+// least so many, and two. Each counts once, by its own clock, however many nodes it has spoken to.
+func (d *dater) reachedByMembers(least int) entry.Time {
+	heard := len(d.memberOffsets)
+	if needed := max(least, 2, heard/2+1); needed <= heard {
+		return d.memberOffsets[heard-needed]
+	}
+	return 0
+}
