@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,7 +35,7 @@ func describeHalt(status *client.Status) string {
 	if status.Leader != "" {
 		return ""
 	} else if sound > voters/2 && !breaksASet(status, lacking) {
-		return describeRivalOrders(status)
+		return cmp.Or(describeRivalOrders(status), describeStuckChange(status, lacking))
 	}
 	list := func(label string, names []string) string {
 		return onlyIf(len(names) > 0, fmt.Sprintf(" %s: %s.", label, strings.Join(names, ", ")))
@@ -44,6 +45,24 @@ func describeHalt(status *client.Status) string {
 		onlyIf(len(down) == voters, "\nIf the members have recovered the ledger, ask one for the order and its fingerprint, and run 'tidewater recover install'.") +
 		"\nStart the voters that are down, put back what is missing, and follow each node's advice. That loses nothing." +
 		"\nIf a majority cannot be brought back so, the members must sign a recovery order: keep every disk, and see 'tidewater recover --help'."
+}
+
+// describeStuckChange is empty unless a change of nodes has begun, and its new set needs joiners that cannot count. A joiner
+// with an empty disk cannot say so itself, since it has not seen the change begin.
+func describeStuckChange(status *client.Status, lackingVoters []string) string {
+	var joiners []string
+	for _, n := range status.Nodes {
+		if n.Role == string(governance.Joiner) && (!n.Up || !n.Confirmed) {
+			joiners = append(joiners, n.Name)
+		}
+	}
+	if !breaksASet(status, slices.Concat(lackingVoters, joiners)) {
+		return ""
+	}
+	return fmt.Sprintf("A change of nodes has begun, and no leader can be elected while these new nodes cannot count: %s.", strings.Join(joiners, ", ")) +
+		"\nStart all nodes that are down, each with the data folder that it last ran with. That loses nothing." +
+		"\nIf a new node's folder is gone or was emptied, waiting will not help. If you are sure that its platform counter was not restored from a copy, " +
+		"stop it, run 'tidewater node vouch DIR --for counter', and start it again."
 }
 
 // describeRivalOrders is empty unless the voters were installed with different orders of one plan.

@@ -33,3 +33,21 @@ func TestAHaltNamesWhatIsMissingOnWhichNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatNeedsWipedJoinersSaysHowToEndTheHalt(t *testing.T) {
+	status := &client.Status{}
+	for i, role := range []string{"voter", "voter", "voter", "voter", "joiner", "joiner"} {
+		account := client.Account{Name: fmt.Sprint("n", i+1), Role: role, Confirmed: role == "voter"}
+		status.Nodes = append(status.Nodes, client.NodeStatus{Account: account, Up: true})
+	}
+	if text := describeHalt(status); text != "" {
+		t.Errorf("an election before the transition is called a halt: %s", text)
+	}
+	status.Nodes[0].Sets = [][]string{{"n1", "n2", "n3", "n4"}, {"n1", "n2", "n5", "n6"}}
+	if text := describeHalt(status); !strings.Contains(text, "n5, n6") || !strings.Contains(text, "--for counter") {
+		t.Errorf("the halt is described as %q", text)
+	}
+	if status.Nodes[4].Confirmed = true; describeHalt(status) != "" {
+		t.Errorf("both sets have a majority, and it says: %s", describeHalt(status))
+	}
+}
