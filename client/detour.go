@@ -22,8 +22,9 @@ import (
 const (
 	// strandedAfter lets a quick election pass without detours.
 	strandedAfter = 250 * time.Millisecond
-	// A detour costs three handshakes, just when the nodes may be busy with an election. So only two open at once, and
-	// any more follow this far apart. So do those that have failed within detourMemory.
+	// A detour costs three handshakes, just when the nodes may be busy with an election. So only two open at first. If they do
+	// not serve after this long, all the others follow together. They follow this far apart if a guide is short of processor
+	// time, or if they have failed within detourMemory.
 	detourRest   = 250 * time.Millisecond
 	detourMemory = 10 * time.Second
 	// longestBusy limits the wait for a guide that was late only once, as after a pause.
@@ -45,6 +46,7 @@ type detours struct {
 type guiding struct {
 	knocks    int           // handshakes that it has yet to finish
 	busyUntil time.Duration // when a detour's other two handshakes should be over, if they are as late as the first
+	slow      bool          // its last handshake was over a tick late
 }
 
 func (g guiding) busy(now time.Duration) bool { return g.knocks > 0 || now < g.busyUntil }
@@ -61,7 +63,7 @@ func (n *node) knock(ctx context.Context) (handshake, error) {
 	if n.guiding.knocks--; err == nil {
 		now := n.client.elapsed()
 		late := now - began - 2*n.roundTrip
-		n.guiding.busyUntil = now + min(4*late, longestBusy)
+		n.guiding.busyUntil, n.guiding.slow = now+min(4*late, longestBusy), late > tick
 	}
 	return h, err
 }
@@ -189,12 +191,15 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 	slices.SortFunc(targets, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.triedDetour, b.triedDetour), cmp.Compare(distance(a), distance(b)))
 	})
+	rested, slow := d.restUntil, slices.ContainsFunc(guides, func(guide *node) bool { return guide.guiding.slow })
 	for _, n := range targets {
 		due, fresh := d.restUntil, n.triedDetour == 0 || now-n.triedDetour >= detourMemory
 		if !fresh {
 			due += time.Duration(opening) * detourRest // they may be slow only because so many clients ask
 		} else if opening < mostWitnesses {
 			due = now
+		} else if !slow {
+			due = rested
 		}
 		if opening >= mostWitnesses {
 			guides = slices.DeleteFunc(guides, func(guide *node) bool { return guide.guiding.busy(now) })
