@@ -39,6 +39,7 @@ const (
 type detours struct {
 	stranded, served time.Duration // for how long the client has been; one of them is 0
 	restUntil        time.Duration
+	allAt            time.Duration // when the first two have had their time
 }
 
 // guiding tells a guide that is short of processor time from a target that is dead. Only the second is a reason to ask
@@ -191,7 +192,7 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 	slices.SortFunc(targets, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.triedDetour, b.triedDetour), cmp.Compare(distance(a), distance(b)))
 	})
-	rested, slow := d.restUntil, slices.ContainsFunc(guides, func(guide *node) bool { return guide.guiding.slow })
+	slow := slices.ContainsFunc(guides, func(guide *node) bool { return guide.guiding.slow })
 	for _, n := range targets {
 		due, fresh := d.restUntil, n.triedDetour == 0 || now-n.triedDetour >= detourMemory
 		if !fresh {
@@ -199,13 +200,16 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 		} else if opening < mostWitnesses {
 			due = now
 		} else if !slow {
-			due = rested
+			due = d.allAt
 		}
 		if opening >= mostWitnesses {
 			guides = slices.DeleteFunc(guides, func(guide *node) bool { return guide.guiding.busy(now) })
 		}
 		if now < due || len(guides) == 0 {
 			return
+		}
+		if now > d.restUntil+longestBusy || d.allAt == 0 { // it is the first in a while
+			d.allAt = now + detourRest
 		}
 		opening++
 		n.triedDetour, d.restUntil = now, now+detourRest

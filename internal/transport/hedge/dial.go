@@ -100,11 +100,11 @@ func (d *Dialer) lookUp(ctx context.Context, host string, n *name) {
 			return d.lookup(ctx, host)
 		}
 		if number > 0 { // Only the system's own order of servers may decide that a name is unknown.
-			if found, err := servers.only(number%mostNameservers).LookupHost(ctx, host); err == nil {
+			if found, err := addressesOf(ctx, servers.only(number%mostNameservers), host); err == nil {
 				return found, nil
 			}
 		}
-		return new(net.Resolver).LookupHost(ctx, host)
+		return addressesOf(ctx, new(net.Resolver), host)
 	}}.Repeat(ctx)
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -40,3 +40,12 @@ func (s *nameservers) numberOf(address string) int {
 	}
 	return slices.Index(s.seen, address)
 }
+
+// addressesOf returns as soon as ctx ends, as an attempt in a race must. Resolver.LookupHost would wait out a silent server.
+func addressesOf(ctx context.Context, resolver *net.Resolver, host string) (addresses []string, err error) {
+	found, err := resolver.LookupIPAddr(ctx, host)
+	for _, address := range found {
+		addresses = append(addresses, address.String())
+	}
+	return addresses, err
+}

@@ -9,6 +9,8 @@
 **Fix.** If the first two do not serve after 250 ms, it asks for all the others together. The old pace stays for detours that have lately failed, and for a guide whose last handshake was late,
 since asking for all at once [has starved nodes before](../../decisions/detours.md#a-storm-of-handshakes).
 
+**A failed attempt.** Our first form counted the 250 ms from the last detour before, which was long past, and so asked for all at the start. The test of a slow guide caught that.
+
 **A way not taken.** The guide could refuse targets that it does not hear. But it drops a silent link only after 1.2 s, which is too late.
 
 **Test.** `TestAClientBeyondACutRouteFindsADetourInTime`, which was the expected failure.
