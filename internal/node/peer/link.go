@@ -61,6 +61,8 @@ type link struct {
 
 	frames  atomic.Uint64 // that have come on conn
 	silence atomic.Int32  // ticks since the last frame came, or -1 while it is being handled
+	// outlives is set when another link to the same node ends, until the next frame for the handler comes by this one.
+	outlives atomic.Bool
 
 	// The rest is guarded by the mesh's lock.
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick

@@ -256,9 +256,27 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, diall
 	}
 	m.add(l)
 	defer m.remove(l)
-	if err := l.run(m.handler); err != nil {
+	if err := l.run(linkHandler{m.handler, m, l}); err != nil {
 		m.logOnce(l.report.Node, err)
 	}
+}
+
+// linkHandler is the handler as one link sees it.
+type linkHandler struct {
+	Handler
+	mesh *Mesh
+	link *link
+}
+
+// Receive reports the end of another link once more, now that the peer has left that link too. Until then it may have
+// answered there, also what was sent again when this end saw the link close.
+func (h linkHandler) Receive(from string, lane Lane, frame []byte) error {
+	if h.link.outlives.Load() && h.link.outlives.Swap(false) {
+		h.mesh.changing.Lock()
+		h.LinkUp(from)
+		h.mesh.changing.Unlock()
+	}
+	return h.Handler.Receive(from, lane, frame)
 }
 
 func (m *Mesh) add(l *link) {
@@ -314,6 +332,9 @@ func (m *Mesh) remove(l *link) {
 	at := slices.Index(r.links, l)
 	r.links = slices.Delete(r.links, at, at+1)
 	left := len(r.links)
+	for _, other := range r.links {
+		other.outlives.Store(true)
+	}
 	m.mu.Unlock()
 	if left == 0 {
 		m.Log.Info("link down", "peer", name)

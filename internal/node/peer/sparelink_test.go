@@ -24,4 +24,14 @@ func TestTheEndOfASpareLinkHasWritesSentAgain(t *testing.T) {
 		t.Fatal("the node is not told that frames may have been lost")
 	}
 	heard.await(t, "n2 up")
+
+	// The peer learns of the end later, and may have answered those copies on the spare too.
+	for _, reports := range []int{1, 0} {
+		if err := (linkHandler{heard, m, links[1]}).Receive("n2", Control, []byte("beat")); err != nil || len(heard) != reports+1 {
+			t.Fatalf("a frame came with %d reports, not %d: %v", len(heard)-1, reports, err)
+		}
+		for len(heard) > 0 {
+			<-heard
+		}
+	}
 }
