@@ -10,7 +10,7 @@
 The time travels in a field that a ping of 0.4.0 has and ignores.
 
 One other owner's report alone does not count, since that owner could then hold ledger time back after an outage, and use a credit that has expired.
-So members that all reach only one follower still do not stop a leap (`members-at-one-node-hold-no-time`). Only clocks that the members sign could tell that case from a lie. We have not tried that: it costs an HSM a signature every minute.
+So members that all reach only one follower of an even set [still do not stop a leap](members-at-one-node-hold-no-time.md).
 
 **The same mistake elsewhere.** A lone member counted at its own voter, but not at its own observer or joiner. It does now. See also [a leader that has stayed up](core4-survivor-leaps-time.md),
 [small steps](rec5-small-steps-carry-time-off.md) and [joiners](rec5-joiners-drop-members-clocks.md).

@@ -14,5 +14,8 @@ A leader cannot restart its followers, so it cannot use this to walk ledger time
 
 **Test.** `TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime` demands a commit within 2 s.
 
-**What remains.** The wait of 5 s still applies if the tail is over 10 minutes past the last certified entry too, as for the first write after a quiet spell. Nothing then tells a true date from a false one, and most of the running voters' clocks are wrong.
-So the known issue stays, with `TestSuchVotersTakeATailThatFollowsAQuietSpellInTime`.
+**A second fix.** The wait still applied to the first write after a quiet spell, since an idle leader dated its log only once an hour. It now does so every 5 minutes, which is half of what a follower allows.
+No check of dates is weaker. It costs an idle ledger 288 root entries a day. `TestSuchVotersTakeATailThatFollowsAQuietSpellInTime` was the expected failure.
+
+**What remains.** No certified date comes before the first write after an outage. Nothing then tells a true date from a false one, and most of the running voters' clocks are wrong.
+So the known issue stays for that case, with `TestSuchVotersTakeTheFirstWriteAfterAnOutageInTime`.

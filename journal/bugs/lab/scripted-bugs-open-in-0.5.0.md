@@ -4,4 +4,4 @@
 
 | bug | cause, as the tester read it |
 |---|---|
-| `lead4-old-enlistments-halt-ledger` | An enlistment names only the ledger, so one of any earlier start counts. |
+| `lead4-old-enlistments-halt-ledger` | It has [its own page](../consensus/lead4-old-enlistments-halt-ledger.md). |
