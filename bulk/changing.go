@@ -18,36 +18,41 @@ var stillFor = time.Second
 
 // sighting is how a file looked at one moment.
 type sighting struct {
-	fs.FileInfo
-	path string
-	at   time.Time
+	regular  bool
+	size     int64
+	modified time.Time
+	path     string
+	at       time.Time
 }
 
 func sight(path string) (*sighting, error) {
 	info, err := os.Stat(path)
-	return &sighting{info, path, time.Now()}, err
+	if err != nil {
+		return nil, err
+	}
+	return &sighting{info.Mode().IsRegular(), info.Size(), info.ModTime(), path, time.Now()}, nil
 }
 
 // stayed looks at the file again, once stillFor has passed since the sighting, and fails if it has changed.
 func (before *sighting) stayed() error {
 	time.Sleep(stillFor - time.Since(before.at))
 	now, err := sight(before.path)
-	if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+	if err == nil && (now.size != before.size || !now.modified.Equal(before.modified)) {
 		return &fs.PathError{Op: "read", Path: before.path, Err: ErrChanging}
 	}
 	return err
 }
 
 // holdBackChanging looks at each file again. All the files share one wait.
-func holdBackChanging(items []*Item) {
-	for _, item := range items {
-		if item.seen == nil {
+func holdBackChanging(items *shelf, sightings []*sighting) {
+	for index, seen := range sightings {
+		if seen == nil {
 			continue
 		}
-		if err := item.seen.stayed(); err != nil {
+		if err := seen.stayed(); err != nil {
+			item := items.open(index)
 			item.Err, item.Skipped, item.checksum = err, false, noChecksum
 		}
-		item.seen = nil
 	}
 }
 
@@ -59,7 +64,7 @@ func ReadWhole(path string) (*document.Document, error) {
 		return nil, err
 	}
 	file, err := document.Read(path)
-	if err != nil || file.JSON || !seen.Mode().IsRegular() {
+	if err != nil || file.JSON || !seen.regular {
 		return file, err
 	}
 	if err := seen.stayed(); err != nil {

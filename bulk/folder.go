@@ -13,7 +13,7 @@ import (
 )
 
 // readFolder reads the DCSA transport documents of a folder. It refuses other JSON, and skips other files.
-func (r *reader) readFolder() ([]*Item, error) {
+func (r *reader) readFolder() (iter.Seq[*Item], error) {
 	if r.NumberFromName {
 		return nil, ErrNeedsManifest
 	}

@@ -46,7 +46,9 @@ func limited(keep func(*client.Done) error) func(*client.Done) error {
 }
 
 func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client.Done) error, options []client.Option) {
-	defer close(item.settled)
+	if item.settled != nil {
+		defer close(item.settled)
+	}
 	if item.Skipped || !item.mayBeSaved() {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path/filepath"
 	"strings"
 
@@ -37,7 +38,7 @@ func (l *lines) next() bool {
 // that the file, or the call, is not what was meant.
 const MaxUnreadable = 1000
 
-func (r *reader) readLines(from io.Reader, isUTF16 bool) ([]*Item, error) {
+func (r *reader) readLines(from io.Reader, isUTF16 bool) (iter.Seq[*Item], error) {
 	l := lines{Scanner: bufio.NewScanner(from)}
 	l.Buffer(nil, document.MaxSize)
 	more := l.next()

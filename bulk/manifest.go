@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,7 +20,7 @@ import (
 )
 
 // readManifest reads the files that a manifest lists, and takes only those that still have their checksums.
-func (r *reader) readManifest(from io.Reader) ([]*Item, error) {
+func (r *reader) readManifest(from io.Reader) (iter.Seq[*Item], error) {
 	text, err := io.ReadAll(io.LimitReader(from, MaxManifestSize+1))
 	if err != nil {
 		return nil, err

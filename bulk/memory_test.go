@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
@@ -25,7 +24,7 @@ func liveHeap() int64 {
 // A bill that has been issued and reported needs no memory. Issue holds the list that Read gave until its last window of
 // bills, so the test weighs what that list keeps alive.
 func TestTheMemoryThatEachIssuedBillKeeps(t *testing.T) {
-	const bills, noise, worst = 1000, 256, 32 << 10
+	const bills, noise = 1000, 256
 	carrier := localnettest.Client(t, localnettest.Start(t, localnet.Options{Nodes: 3}), "shipper1")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -35,15 +34,17 @@ func TestTheMemoryThatEachIssuedBillKeeps(t *testing.T) {
 		lines.WriteString(strings.ReplaceAll(sample, "NUMBER", fmt.Sprint("B", i)))
 	}
 	write(t, path, lines.String())
-	known.Bug(t, "bulk-issue-holds-every-bill", func() error {
-		items := must(Source{Path: path, Defaults: heldBlank}.Read())
-		for item := range Issue(ctx, carrier, items, nil) {
-			if item.Err != nil {
-				return item.Err
-			}
+	items := must(Source{Path: path, Defaults: heldBlank}.Read())
+	for item := range Issue(ctx, carrier, items, nil) {
+		if item.Err != nil {
+			t.Fatal(item.Err)
 		}
-		withList := liveHeap()
-		runtime.KeepAlive(items)
-		return known.Excess("the live heap for each bill, in bytes,", (withList-liveHeap())/bills, noise, worst)
-	})
+	}
+	withList := liveHeap()
+	runtime.KeepAlive(items)
+	if each := (withList - liveHeap()) / bills; each > noise {
+		t.Errorf("each bill keeps %d bytes of live heap", each)
+	} else {
+		t.Log(each, "bytes for each bill")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -49,10 +50,11 @@ func (p Plan) Write(manifest string) ([]*Item, error) {
 	if err != nil {
 		return nil, err
 	}
-	items, err := r.readAll(places)
+	read, err := r.readAll(places)
 	if err != nil {
 		return nil, err
 	}
+	items := slices.Collect(read)
 	var rows []row
 	for _, item := range items {
 		if !item.Skipped {

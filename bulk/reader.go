@@ -30,25 +30,32 @@ type origin struct {
 }
 
 // readAll reads every place, and then refuses what only the passing of time, or another document, shows to be at fault.
-func (r *reader) readAll(origins iter.Seq[origin]) ([]*Item, error) {
-	var items []*Item
+func (r *reader) readAll(origins iter.Seq[origin]) (iter.Seq[*Item], error) {
+	items, claimed := &shelf{whole: map[int]*Item{}}, claims{}
+	var seen []*sighting // by index
 	failures := 0
 	for item := range ordered.Map(origins, 4*runtime.GOMAXPROCS(0), readItem) {
-		items = append(items, item)
-		if err := r.Progress.tell(len(items)); err != nil {
+		seen, item.seen = append(seen, item.seen), nil
+		index := items.add(item)
+		claimed.note(items, index, item)
+		if err := r.Progress.tell(index + 1); err != nil {
 			return nil, err
 		}
 		if failures++; item.mayBeSaved() {
 			failures = 0
 		} else if failures == r.giveUpAfter {
-			item.Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)
+			items.open(index).Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)
 			break
 		}
 	}
-	holdBackChanging(items)
-	refuseRivals(items)
-	refuseCopies(items)
-	return items, nil
+	holdBackChanging(items, seen)
+	opened := items.opened()
+	for _, item := range opened {
+		item.settled = make(chan struct{})
+	}
+	refuseRivals(opened)
+	refuseCopies(opened)
+	return items.all, nil
 }
 
 func (p Progress) tell(read int) error {
@@ -59,7 +66,7 @@ func (p Progress) tell(read int) error {
 }
 
 func readItem(p origin) *Item {
-	item := &Item{Place: p.name, settled: make(chan struct{})}
+	item := &Item{Place: p.name}
 	item.Err = p.read(item)
 	if item.Skipped || errors.Is(item.Err, document.ErrOtherMessage) { // A booking cites a number, and has no claim to it.
 		return item
@@ -77,10 +84,10 @@ func (r *reader) document(path string) (*document.Document, *sighting, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if !seen.Mode().IsRegular() { // a pipe might never end
+	if !seen.regular { // a pipe might never end
 		return nil, nil, fmt.Errorf("%s is not a plain file", path)
 	}
-	defer r.files.take(seen.Size())()
+	defer r.files.take(seen.size)()
 	file, err := document.Read(path)
 	return file, seen, err
 }

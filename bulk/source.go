@@ -11,7 +11,6 @@ import (
 	"errors"
 	"iter"
 	"os"
-	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -49,7 +48,7 @@ type Item struct {
 	checksum document.Checksum // the one that its line of a manifest has, if any
 	seen     *sighting         // of its file, unless a manifest's checksum vouches for that
 	repeats  *Item             // an earlier item that is the very same write
-	settled  chan struct{}
+	settled  chan struct{}     // closed once it has its outcome; nil unless another item may repeat it
 }
 
 // mayBeSaved tells whether a node must be asked about an item that has been read.
@@ -67,7 +66,7 @@ func (item *Item) object(objection error) {
 }
 
 // Read returns the source's documents in order, each with its terms or its fault. It asks no node. It reads the whole
-// source before it returns, since the last document may have the first one's number.
+// source before it returns, since the last document may have the first one's number. Each pass over the result gives new copies.
 func (s Source) Read() (iter.Seq[*Item], error) {
 	info, err := os.Stat(s.Path)
 	if err != nil {
@@ -77,12 +76,11 @@ func (s Source) Read() (iter.Seq[*Item], error) {
 	if info.IsDir() {
 		read = newReader(s).readFolder
 	}
-	items, err := read()
-	return slices.Values(items), err
+	return read()
 }
 
 // readFile reads JSON Lines or a manifest. Its first character tells which, since a pipe has no name.
-func (r *reader) readFile() ([]*Item, error) {
+func (r *reader) readFile() (iter.Seq[*Item], error) {
 	file, err := os.Open(r.Path)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -55,16 +59,23 @@ func termsOf(b client.NewBill) *billTerms {
 
 func (t *billTerms) String() string { return fmt.Sprintf("to %v: %s", t.Holder, t.Title) }
 
+// bulkLine is a result as it is printed. In JSON it has only a text.
+type bulkLine struct{ source, text string }
+
+// bulkSummary is printed as JSON with one more field, "results".
 type bulkSummary struct {
-	DryRun    bool          `json:"dry_run,omitempty"`
-	Planned   int           `json:"planned,omitempty"`
-	Saved     int           `json:"saved"`
-	Duplicate int           `json:"duplicate"` // of those saved, how many had been before
-	Refused   int           `json:"refused"`
-	Unsettled int           `json:"unsettled"` // not now or unknown
-	Skipped   []string      `json:"skipped,omitempty"`
-	Repeat    string        `json:"repeat,omitempty"`
-	Results   []*bulkResult `json:"results"`
+	DryRun    bool     `json:"dry_run,omitempty"`
+	Planned   int      `json:"planned,omitempty"`
+	Saved     int      `json:"saved"`
+	Duplicate int      `json:"duplicate"` // of those saved, how many had been before
+	Refused   int      `json:"refused"`
+	Unsettled int      `json:"unsettled"` // not now or unknown
+	Skipped   []string `json:"skipped,omitempty"`
+	Repeat    string   `json:"repeat,omitempty"`
+
+	// Of each result it keeps only what is to be printed.
+	asJSON bool
+	lines  []bulkLine
 }
 
 func (s *bulkSummary) add(item *bulk.Item) {
@@ -73,7 +84,7 @@ func (s *bulkSummary) add(item *bulk.Item) {
 		return
 	}
 	r := &bulkResult{Source: item.Place, Result: resultSaved}
-	s.Results = append(s.Results, r)
+	defer s.render(r)
 	if item.Done != nil {
 		result := resultOf(item.Done)
 		r.eventResult = &result
@@ -109,19 +120,52 @@ func (s *bulkSummary) String() string {
 	return fmt.Sprintf("%d saved (%d of them before), %d refused, %d not now or unknown", s.Saved, s.Duplicate, s.Refused, s.Unsettled)
 }
 
-func (s *bulkSummary) write(w io.Writer) {
-	for _, r := range s.Results {
-		switch {
-		case r.Error != "":
-			fmt.Fprintf(w, "%s\t%s\n", r.Source, onlyIf(!strings.HasPrefix(r.Error, r.Result), r.Result+": ")+r.Error)
-		case s.DryRun:
-			fmt.Fprintf(w, "%s\twould issue %s %v\n", r.Source, r.Number, r.billTerms)
-		default:
-			fmt.Fprintf(w, "%s\t%ssaved at position %d: %s %v%s\n", r.Source, onlyIf(r.Duplicate, "already "), r.Position, r.ID, r.billTerms, onlyIf(r.Void, "; void since"))
-		}
+func (s *bulkSummary) render(r *bulkResult) {
+	line := bulkLine{source: r.Source}
+	switch {
+	case s.asJSON:
+		text, _ := json.Marshal(r) // It has no field that can fail.
+		line = bulkLine{text: string(text)}
+	case r.Error != "":
+		line.text = onlyIf(!strings.HasPrefix(r.Error, r.Result), r.Result+": ") + r.Error
+	case s.DryRun:
+		line.text = fmt.Sprintf("would issue %s %v", r.Number, r.billTerms)
+	default:
+		line.text = fmt.Sprintf("%ssaved at position %d: %s %v%s", onlyIf(r.Duplicate, "already "), r.Position, r.ID, r.billTerms, onlyIf(r.Void, "; void since"))
 	}
+	s.lines = append(s.lines, line)
+}
+
+// print writes line by line. app.print would hold the whole several times over.
+func (s *bulkSummary) print(to io.Writer) error {
+	w := bufio.NewWriter(to) // which keeps its first error for Flush
+	if s.asJSON {
+		s.printJSON(w)
+	} else {
+		s.printTable(w)
+	}
+	return w.Flush()
+}
+
+func (s *bulkSummary) printJSON(w io.Writer) {
+	counts, _ := json.Marshal(s) // It has no field that can fail.
+	fmt.Fprintf(w, `%s,"results":[`, bytes.TrimSuffix(counts, []byte("}")))
+	for i, line := range s.lines {
+		fmt.Fprint(w, onlyIf(i > 0, ","), line.text)
+	}
+	fmt.Fprintln(w, "]}")
+}
+
+func (s *bulkSummary) printTable(w io.Writer) {
+	lines, width := s.lines, 0
 	for _, name := range s.Skipped {
-		fmt.Fprintf(w, "%s\tskipped: hidden, or not JSON\n", name)
+		lines = append(lines, bulkLine{name, "skipped: hidden, or not JSON"})
+	}
+	for _, line := range lines {
+		width = max(width, utf8.RuneCountInString(line.source))
+	}
+	for _, line := range lines {
+		fmt.Fprintln(w, inert(fmt.Sprintf("%-*s  %s", width, line.source, line.text)))
 	}
 	fmt.Fprintf(w, "%v.\n", s)
 }
@@ -218,7 +262,7 @@ func (b *bulkIssue) keepReceipt(done *client.Done) error {
 }
 
 func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.Item]) error {
-	s, told := &bulkSummary{DryRun: b.dryRun}, time.Now()
+	s, told := &bulkSummary{DryRun: b.dryRun, asJSON: a.json}, time.Now()
 	for item := range items {
 		if s.add(item); b.dryRun && cmd.Context().Err() != nil {
 			return cmd.Context().Err()
@@ -228,21 +272,22 @@ func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.
 			told = time.Now()
 		}
 	}
-	if len(s.Skipped) > 0 && len(s.Results) == 0 {
+	if len(s.Skipped) > 0 && len(s.lines) == 0 {
 		return withFlagHint(fmt.Errorf("%s: %w", b.Path, bulk.ErrNoDocuments))
-	} else if len(s.Results) == 0 {
+	} else if len(s.lines) == 0 {
 		return fmt.Errorf("%s holds no documents", b.Path)
 	}
 	if s.Unsettled > 0 {
 		s.Repeat = a.commandLine(cmd)
 	}
-	switch err := a.print(s, s.write); {
+	a.printed = a.json
+	switch err := s.print(os.Stdout); {
 	case err != nil:
-		return toRepeat(err, a.commandLine(cmd))
+		return toRepeat(exitError{exitNotNow, err}, a.commandLine(cmd))
 	case s.Unsettled > 0:
-		return toRepeat(fmt.Errorf("%d of %d documents are not finished", s.Unsettled, len(s.Results)), s.Repeat)
+		return toRepeat(fmt.Errorf("%d of %d documents are not finished", s.Unsettled, len(s.lines)), s.Repeat)
 	case s.Refused > 0:
-		return fmt.Errorf("%d of %d documents were refused", s.Refused, len(s.Results))
+		return fmt.Errorf("%d of %d documents were refused", s.Refused, len(s.lines))
 	}
 	return nil
 }
