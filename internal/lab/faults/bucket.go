@@ -36,11 +36,8 @@ var bucketConditions = []badbucket.Condition{
 // for its bucket, so writes must go on in time. Then each bucket must become whole again.
 func badBuckets(l *local, round int) {
 	l.grow()
-	if round == 0 { // A node drops nothing that its saved state lacks, and a stop saves that sooner.
-		for _, name := range l.lineUp(false) {
-			l.strike("restart", 0, name)
-			l.awaitConfirmed(name)
-		}
+	if round == 0 {
+		l.restartEach()
 	}
 	if !l.awaitDropped(2) || !l.settle() {
 		return
@@ -63,12 +60,34 @@ func badBuckets(l *local, round int) {
 	}
 	stop()
 	end()
-	for _, name := range order {
+	l.awaitFirstPacks(order)
+	l.awaitDropped(2)
+}
+
+// restartEach hastens the first drops. A node drops nothing that its saved state lacks, and a stop saves that sooner.
+func (l *local) restartEach() {
+	for _, name := range l.lineUp(false) {
+		l.strike("restart", 0, name)
+		l.awaitConfirmed(name)
+	}
+}
+
+func (l *local) awaitFirstPacks(names []string) {
+	for _, name := range names {
 		if !await(100*time.Millisecond, func() bool { return l.readFrom(context.Background(), name, 0, 2<<smallPackHeight) == nil }) {
 			l.Incident("%s does not get its first packs back", name)
 		}
 	}
-	l.awaitDropped(2)
+}
+
+// storedPacks counts the packs that a node's bucket really has.
+func (l *local) storedPacks(name string) int {
+	if l.real == nil {
+		return len(l.buckets[name].Packs())
+	}
+	keys, err := l.real[name].Packs()
+	l.must(err)
+	return len(keys)
 }
 
 // awaitDropped waits until every voter is whole, and has at least some packs only in its bucket.
@@ -77,7 +96,7 @@ func (l *local) awaitDropped(packs int) bool {
 	dropped := await(100*time.Millisecond, func() bool {
 		return !slices.ContainsFunc(l.voters, func(name string) bool {
 			last = l.status(name)
-			return !last.Whole || last.Bucket == nil || !last.Bucket.Up || last.Bucket.Remote < packs || len(l.buckets[name].Packs()) < last.Bucket.Remote
+			return !last.Whole || last.Bucket == nil || !last.Bucket.Up || last.Bucket.Remote < packs || l.storedPacks(name) < last.Bucket.Remote
 		})
 	})
 	if !dropped {

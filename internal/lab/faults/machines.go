@@ -49,6 +49,7 @@ type machines struct {
 	wired   map[string]map[string]string
 	codes   map[string]string            // the code version of each node that is not to run this build's
 	buckets map[string]*badbucket.Bucket // nil in a run with none
+	real    map[string]*badbucket.Real   // likewise
 	dated   map[string]bool              // the node runs Config.Earlier
 }
 
@@ -71,11 +72,15 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 		}
 		if m.buckets != nil {
 			command.Env = append(append(command.Env, smallPacksVariable+"=1"), badbucket.Credentials...)
+		} else if m.real != nil {
+			command.Env = append(append(command.Env, smallPacksVariable+"=1"), realCredentials...)
 		}
 		return command
 	}}
 	if scenarios[config.Scenario].buckets {
 		m.buckets = map[string]*badbucket.Bucket{}
+	} else if scenarios[config.Scenario].realBuckets {
+		m.real = map[string]*badbucket.Real{}
 	}
 	if config.Map != nil {
 		err = m.layOut(config, &options)
@@ -115,6 +120,9 @@ func (m *machines) close() error {
 	for _, b := range m.buckets {
 		b.Close()
 	}
+	for _, b := range m.real {
+		err = errors.Join(err, b.Close())
+	}
 	for _, file := range m.output {
 		err = errors.Join(err, file.Close())
 	}
@@ -128,7 +136,7 @@ func (m *machines) launch(name string) error {
 	if m.Running(name) {
 		return nil
 	}
-	if err := m.wire(name); err != nil {
+	if err := errors.Join(m.wire(name), m.giveRealBucket(name)); err != nil {
 		return err
 	}
 	input, output, err := os.Pipe()

@@ -29,6 +29,8 @@ type scenario struct {
 	aged bool
 	// buckets gives each node small packs, and a bucket of its own that can fail.
 	buckets bool
+	// realBuckets is the same on a real S3 server.
+	realBuckets bool
 	// packets says that proxies will not do.
 	packets bool
 	// timed clients give a write up after the SDK's default timeout.
@@ -71,6 +73,7 @@ var scenarios = map[string]scenario{
 	"bare-majority": {round: bareMajority, packets: true},
 	"shared-damage": {round: sharedDamage, aged: true},
 	"bad-buckets":   {round: badBuckets, buckets: true},
+	"real-buckets":  {round: realBuckets, realBuckets: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true, trusting: true},

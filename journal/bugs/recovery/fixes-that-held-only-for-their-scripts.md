@@ -17,4 +17,4 @@ since a bucket that is all that survives may end there. The plan is now refused 
 
 **Cost.** Two calls that used to pass are refused, as above.
 
-**Left.** A node that was *started* on a half-filled disk is still called a voter by a later install. It can only catch up from a majority of the others.
+A node that was *started* on a half-filled disk [was fixed later](started-on-half-filled-disk.md).

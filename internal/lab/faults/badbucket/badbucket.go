@@ -1,5 +1,5 @@
 // Package badbucket is a bucket in memory that drops, delays, corrupts and loses objects. It speaks as much of S3 as a
-// node with small packs needs, and checks no signature. Tests of all else use a real server.
+// node with small packs needs, and checks no signature. Real puts faults before a bucket on a real server instead.
 package badbucket
 
 import (

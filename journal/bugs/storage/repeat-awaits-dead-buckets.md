@@ -1,0 +1,15 @@
+# The repeat of an old write waits while no bucket gives its entry
+
+**Found by** the first run of the fault scenario `real-buckets`. **It is open.**
+
+**How it shows.** All five voters had dropped their first packs, and for 9 s no bucket gave them. In each of three runs, two or three writes waited 7 to 9 s, until a bucket was back.
+The records of two runs were read: each late write was a repeat of one that had its receipt already, at a position in those packs. No write that made an entry was late.
+In one of eight later runs, a write that conflicted with an old entry waited as long for its refusal. The test had excused only repeats until then.
+
+**Cause.** A repeat is answered with the receipt of its first entry. A receipt holds that entry and its path, and only the entry shows that the write is a repeat and no conflict. No node could read it.
+
+**Ruled out.** The client might have stayed with a node whose bucket was down, though another had the entry. With one of the five buckets left sound, at 300 writes a second, no write waited over 0.6 s.
+
+**Why it is open.** No node can give a receipt for an entry of which no copy can be read. The call could end sooner as "unknown", but that is no receipt either, and its caller's timeout already does it.
+
+**Test.** `TestRealBuckets` plays the scenario as it first failed, with the expected failure `repeat-awaits-dead-buckets`. That excuses only such repeats and conflicts. Any other late write, and any other broken promise, fails the test.
