@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
 )
@@ -65,32 +66,44 @@ func TestALateMarkOfAVoidEventThatTheNewFeedHasPassed(t *testing.T) {
 }
 
 // The reader has seen 8 entries, of which the chosen side shares 4.
-func TestAReaderOfTheSideOfAForkThatWasGivenUp(t *testing.T) {
-	for _, chosen := range []uint64{6, 12} {
-		var told client.Recovery
-		scenario(t, client.Options{Recovered: func(r client.Recovery) { told = r }}, func(t *testing.T, f *fakes, c *client.Client) {
-			for i := range 3 {
-				save(t, c, record(i))
+func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		for i := range 3 {
+			save(t, c, record(i))
+		}
+		cursor := c.CursorAt(client.Query{From: 8})
+		c.TakeUp(f.recoverBeside(4, 6, 6))
+		known.Bug(t, "reader-of-dropped-fork-misled", func() error {
+			query, err := c.Resume(client.Query{}, cursor)
+			if err == nil {
+				_, err = c.Entries(t.Context(), query)
 			}
-			cursor := c.CursorAt(client.Query{From: 8})
-			c.TakeUp(f.recoverBeside(4, chosen, chosen))
-			known.Bug(t, "reader-of-dropped-fork-misled", func() error {
-				query, err := c.Resume(client.Query{}, cursor)
-				if err == nil {
-					_, err = c.Entries(t.Context(), query)
-				}
-				var undo uint64
-				_, advice, _ := strings.Cut(fmt.Sprint(err), "What it has read from position ")
-				switch _, unread := fmt.Sscan(advice, &undo); {
-				case unread != nil:
-					return errors.Join(errors.New("the cursor is not told what to undo"), err)
-				case undo > 4:
-					return known.Symptom("the fork began at 4, and the reader is told to undo from %d", undo)
-				case !told.PastBase:
-					return known.Symptom("the session is not told that it has seen void entries")
-				}
-				return nil
-			})
+			var undo uint64
+			_, advice, _ := strings.Cut(fmt.Sprint(err), "What it has read from position ")
+			if _, unread := fmt.Sscan(advice, &undo); unread != nil {
+				return errors.Join(errors.New("the cursor is not told what to undo"), err)
+			} else if undo > 4 {
+				return known.Symptom("the fork began at 4, and the reader is told to undo from %d", undo)
+			}
+			return nil
 		})
-	}
+	})
+}
+
+func TestAClosedSessionOnTheShorterSideOfAForkThatWasGivenUp(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		c := f.open(t.TempDir(), client.Options{})
+		for i := range 3 {
+			save(t, c, record(i))
+		}
+		_ = c.Close()
+		known.Bug(t, "install-misses-dropped-fork", func() error {
+			told, err := client.JudgeSession(c.Profile(), c.Order(), f.recoverBeside(4, 12, 12).Orders())
+			if err == nil && !told.PastBase {
+				return known.Symptom("the session is not told that it has seen void entries")
+			}
+			return err
+		})
+	})
 }

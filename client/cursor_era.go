@@ -90,16 +90,22 @@ const maybeVoid = "may be void, and what is not will come again"
 
 // checkNoFork refuses a query if the present history lacks the checkpoint under which its reader read.
 func (c *Client) checkNoFork(ctx context.Context, query Query, seen merkle.Prefix) error {
-	r, err := c.Receipt(ctx, seen.Size-1)
-	switch {
-	case isLost(err): // No proof will ever come, and the reader has yet to cross that loss or stands at its end.
-		return nil
-	case err != nil:
-		return err
-	case merkle.RootThrough(merkle.LeafHash(r.Entry), r.Position, r.Certificate.Size, r.Path) != seen.Root:
+	lacks, err := c.historyLacks(ctx, seen)
+	if lacks {
 		return c.errPastBase(query, 1, "the other side of a fork", maybeVoid)
 	}
-	return nil
+	return err
+}
+
+// historyLacks tells whether a node proves that the present history has another root at a checkpoint's size.
+func (c *Client) historyLacks(ctx context.Context, seen merkle.Prefix) (bool, error) {
+	r, err := c.Receipt(ctx, seen.Size-1)
+	if isLost(err) { // No proof will ever come, and a reader has yet to cross that loss or stands at its end.
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return merkle.RootThrough(merkle.LeafHash(r.Entry), r.Position, r.Certificate.Size, r.Path) != seen.Root, nil
 }
 
 func (c *Client) errPastBase(query Query, kept uint64, base, verdict string) error {

@@ -8,7 +8,7 @@
 
 **Fix.** `recover sign` compares the two roots.
 
-**What stays.** `recover install` and a running client [still say nothing](reader-of-dropped-fork-misled.md).
+**What stays.** `recover install` [still says nothing](reader-of-dropped-fork-misled.md).
 
 **Test.** `TestASignerFindsItsSessionOnTheShortSideOfAFork` failed on the old code.
 
