@@ -6,19 +6,34 @@ import (
 	"testing"
 )
 
-func TestAPlanPassesOverNoPackOfAnOrderThatItDrops(t *testing.T) {
+func TestAPlanPassesOverNoPackOrSnapshotOfAnOrderThatItDrops(t *testing.T) {
 	h := newHistory(t, 60, cargo)
-	_, in, _ := h.recoverAt(5)
+	export, later := h.export(newPath(t), 5), h.inputs(newVoters)
+	later.Now++ // than the snapshot
+	check(t, later.OpenPool(t.Context(), export), "")
+	defer later.Pool.Close()
+	first, _ := h.plan(later)
+	planWith := func(more ...string) error {
+		d := h.inputs(otherVoters)
+		d.Trust = h.installation(first, owners).Trust
+		check(t, d.OpenPool(t.Context(), append(more, export)...), "")
+		defer d.Pool.Close()
+		_, err := d.Save(t.Context(), newPath(t))
+		return err
+	}
+	check(t, planWith(), "")
+
 	disk := h.disk(newPath(t), 59, 59)
 	h.remove(disk, "ledger", "*.log")
 	h.remove(disk, "ledger", "*.base")
 	h.remove(disk, "state")
-	d := h.inputs(otherVoters)
-	d.Trust = in.Trust
-	check(t, d.OpenPool(t.Context(), h.export(newPath(t), 5), disk), "")
-	defer d.Pool.Close()
-	_, err := d.Save(t.Context(), newPath(t))
-	check(t, err, "--replaces")
+	check(t, planWith(disk), "--replaces")
+
+	archive := filepath.Join(disk, "ledger", "archive")
+	h.remove(archive, "*.pack")
+	check(t, planWith(disk), "")
+	check(t, os.CopyFS(archive, os.DirFS(h.bucket(50))), "")
+	check(t, planWith(disk), "--replaces")
 }
 
 func TestAPlanTakesTheBundlesThatAnExportHadYetToName(t *testing.T) {

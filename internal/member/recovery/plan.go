@@ -102,10 +102,10 @@ func (d *Inputs) checkReach(base *candidate) error {
 	return nil
 }
 
-// checkReachesOrder refuses a base that ends before an installed order. Its plan would replace that order, and the pool has
-// passed over whatever the order has made void.
+// checkReachesOrder refuses a base that ends before an order for which a part of the pool has been passed over. Its plan
+// would replace that order, so that part is not void.
 func (d *Inputs) checkReachesOrder(base *candidate) error {
-	for _, o := range d.Trust.Orders() {
+	for _, o := range d.Pool.VoidBy {
 		if base.Size <= o.Base.Size {
 			return d.withAccounts(fmt.Errorf("the pool does not reach the installed recovery order at position %d: add a copy of the recovered ledger. "+
 				"To give that order up, with all that was saved under it, name its plan with --replaces", o.Base.Size))

@@ -6,8 +6,11 @@
 
 **Cause.** A base had to reach an order only if the pool had noted that it passed something over. Disks and receipts made that note, and packs and snapshots did not.
 
-**Fix.** The note is gone. A base must reach every installed order that `--replaces` does not name.
+**Fix.** Packs and snapshots now make the note too, so the plan is refused and names `--replaces`.
 
-**Test.** `TestAPlanPassesOverNoPackOfAnOrderThatItDrops` failed on the old code.
+**A first attempt went too far.** It dropped the note, and had every base reach every installed order. That refused a plan from a bucket whose last pack ends before the order, though `--replaces` could have added nothing.
+The script `rcv5-replaced-orders-pack-spoils-bucket` caught it.
 
-**Cost.** To give up an order always takes `--replaces`.
+**Test.** `TestAPlanPassesOverNoPackOrSnapshotOfAnOrderThatItDrops`. Its case of packs failed on the old code.
+
+**Cost.** After a recovery, a plan lists each source's packs twice.

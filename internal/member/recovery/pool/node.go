@@ -147,6 +147,7 @@ func (p *Pool) passesOver(log *Log, o *entry.Order, refusal error) bool {
 
 // addBefore takes from such a disk only the history that the recovery has kept. The rest is neither a loss nor a fork.
 func (p *Pool) addBefore(o *entry.Order, source *Source, logs []*Log) {
+	p.VoidBy = append(p.VoidBy, o)
 	kept := o.Base.Certified()
 	source.Note(fmt.Errorf("an earlier recovery has made its last entries void, so only the first %d count", kept))
 	for _, log := range logs {

@@ -27,7 +27,7 @@ func (p *Pool) addBucket(ctx context.Context, source *Source, from bucket.Source
 
 // addPacks takes the packs of a bucket or a folder, if they reach past a size up to which the source has been read already.
 func (p *Pool) addPacks(ctx context.Context, source *Source, from bucket.Source, known uint64) error {
-	files, err := audit.StandingPacks(ctx, from, p.trust)
+	files, err := p.standingPacks(ctx, from)
 	slices.SortFunc(files, func(a, b pack.Object) int { return cmp.Compare(b.Name.End, a.Name.End) })
 	if err != nil || len(files) == 0 || files[0].Name.End <= known {
 		return err
@@ -42,6 +42,21 @@ func (p *Pool) addPacks(ctx context.Context, source *Source, from bucket.Source,
 	log.Last = log.Committed
 	p.addLogs(log)
 	return nil
+}
+
+// standingPacks leaves the void packs out, and notes each order past whose base one of those reaches.
+func (p *Pool) standingPacks(ctx context.Context, from bucket.Source) ([]pack.Object, error) {
+	standing, err := audit.StandingPacks(ctx, from, p.trust)
+	if err != nil || p.trust.Order() == nil {
+		return standing, err
+	}
+	all, err := bucket.ListPacks(ctx, from)
+	for _, o := range p.trust.Orders() {
+		if slices.ContainsFunc(all, func(f pack.Object) bool { return f.Name.End > o.Base.Size && !slices.Contains(standing, f) }) {
+			p.VoidBy = append(p.VoidBy, o)
+		}
+	}
+	return standing, err
 }
 
 // lastCheckpoint returns the tree at the last root entry in the packs. It is zero if they have none.

@@ -32,6 +32,7 @@ type Pool struct {
 	Sources []*Source
 	Logs    []*Log // the one that claims most to be committed comes first
 	Proofs  []Proof
+	VoidBy  []*entry.Order // the orders for which a disk has been cut back, or a pack, snapshot or receipt passed over
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
@@ -187,6 +188,11 @@ func (p *Pool) addFile(path string) error {
 	if err == nil {
 		p.Proofs = append(p.Proofs, *proof)
 	} else if errors.Is(err, receipt.ErrVoid) || errors.Is(err, receipt.ErrNeedsReceipt) {
+		if void, is := errors.AsType[*receipt.Void](err); is {
+			p.VoidBy = append(p.VoidBy, void.Order)
+		} else if o := p.trust.EndedBy(proof.Certificate.Checkpoint); o != nil && errors.Is(err, receipt.ErrNeedsReceipt) {
+			p.VoidBy = append(p.VoidBy, o)
+		}
 		return nil // An earlier recovery has dealt with it.
 	}
 	return err

@@ -51,7 +51,8 @@ func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Sou
 	snapshots, err := snapshot.List(ctx, from)
 	for _, s := range snapshots {
 		madeVoid := func(o *entry.Order) bool { return s.Size > o.Base.Size && s.Time < o.Time }
-		if slices.ContainsFunc(p.trust.Orders(), madeVoid) {
+		if i := slices.IndexFunc(p.trust.Orders(), madeVoid); i >= 0 {
+			p.VoidBy = append(p.VoidBy, p.trust.Orders()[i])
 			continue
 		}
 		p.addState(Stored{source, s.Size, func(ctx context.Context, root *entry.Root, into state.Config) error {
