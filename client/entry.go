@@ -8,7 +8,8 @@ import (
 
 // Any node takes writes, and keeps them across a change of leader. So the client sends to one near node, its
 // entry node. Leaving that node costs nothing while its writes stay there. They are recalled, and so sent
-// twice, only on evidence that the node is stuck while the ledger is not.
+// twice, only on evidence that the node is stuck while the ledger is not, or when the client comes back to a much nearer node.
+// What drove it away has often cost the long path packets too, and TCP then takes seconds there for what it has been given.
 
 const (
 	// Nodes are equally near if their round trips differ by less than this and an eighth.
@@ -26,6 +27,11 @@ func (n *node) led() bool { return n.outlook.Leader != "" }
 
 func nearAs(n *node, roundTrip time.Duration) bool {
 	return n.roundTrip < roundTrip+roundTrip/8+equallyNear
+}
+
+// muchNearer needs network.mu. Two paths of about the same length are as likely to crawl.
+func muchNearer(n, other *node) bool {
+	return n.roundTrip > 0 && 2*n.roundTrip+equallyNear < other.roundTrip
 }
 
 // lags tells whether another node knows of a leader that n does not. It needs w.mu.
@@ -146,7 +152,7 @@ func (w *network) route(leader *node) {
 	}
 	var lost []*node
 	for _, n := range w.nodes {
-		if n != entry && n.owed.Load() > 0 && w.lost(n) {
+		if n != entry && n.owed.Load() > 0 && (w.lost(n) || entry != nil && muchNearer(entry, n)) {
 			lost = append(lost, n)
 		}
 	}

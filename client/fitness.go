@@ -11,7 +11,7 @@ const (
 	// stallGrace is how much longer it has once another node has shown that the ledger works.
 	stallGrace    = 2 * tick
 	longestWarmUp = 1300 * time.Millisecond
-	// avoidFor is the least time for which a node that could not serve writes gets no new ones.
+	// avoidFor is how long a node that could not serve writes gets no new ones, unless the client regrets leaving it.
 	avoidFor = 2 * time.Second
 	stayFor  = 10 * time.Second // see staysWith
 )
@@ -60,6 +60,9 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	}
 	n.mute = len(links) > 0 && links[0].unanswered() > closeAfter+2*n.roundTrip
 	changed = w.lost(n) != was
+	if now < n.avoidUntil && w.regrets(n, now) {
+		n.avoidUntil = now
+	}
 	if n.avoidUntil != 0 && now >= n.avoidUntil {
 		if n.provedAt >= n.avoidUntil && n.answerAt-n.provedAt < stallAfter+w.path {
 			n.avoidUntil, n.stuck, changed = 0, false, true
@@ -83,6 +86,13 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 		changed = w.investigate(n, now, crowded) || changed
 	}
 	return changed
+}
+
+// regrets tells whether writes are late at an entry node that is much farther than n. Then n gets another chance at once.
+// The entry node may be the leader, which is never left for a stall, or only one of its connections may crawl.
+func (w *network) regrets(n *node, now time.Duration) bool {
+	entry := w.entry.Load()
+	return entry != nil && muchNearer(n, entry) && !w.staysWith(entry, now) && w.client.writer.longestFlight() > stallAfter+entry.roundTrip
 }
 
 // prepareStandby acts on the first sign that a node's region is cut off: it answers no write, and only distant nodes
@@ -175,4 +185,10 @@ func (p probeCall) answered(a answer) {
 	} else if p.node.avoidUntil != 0 {
 		p.node.avoidUntil = c.elapsed() + longestPause
 	}
+}
+
+func (w *writer) longestFlight() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.box.LongestFlight(w.client.elapsed())
 }

@@ -60,7 +60,9 @@ func TestAWriteThatCrawlsToTheLeaderIsSentAgainAtTheNearNode(t *testing.T) {
 			}
 		})
 		_, wait := save(t, c, record(1))
-		known.Bug(t, "load4-lost-moment-strands-writes", func() error { return known.Excess("the wait", wait, 2*time.Second, crawl+2*time.Second) })
+		if wait > 2*time.Second {
+			t.Errorf("the write waited %v", wait)
+		}
 		time.Sleep(crawl)
 	})
 }

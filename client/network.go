@@ -111,8 +111,8 @@ func (w *network) chase(n *node, term uint64) {
 	}
 }
 
-// wanted tells whether writes may be waiting for a connection to n: there is no entry node, or a
-// node says that n leads in a later term than any in reach.
+// wanted tells whether writes may be waiting for a connection to n: there is no entry node, a
+// node says that n leads in a later term than any in reach, or they are late at a farther node.
 func (w *network) wanted(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -122,7 +122,7 @@ func (w *network) wanted(n *node) bool {
 			return true
 		}
 	}
-	return leader == nil && (w.needsLeader() || w.entry.Load().outlook.Leader == n.name)
+	return leader == nil && (w.needsLeader() || w.entry.Load().outlook.Leader == n.name) || w.regrets(n, w.client.elapsed())
 }
 
 // distrust passes over a node whose answer did not verify, for a while.

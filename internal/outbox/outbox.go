@@ -136,6 +136,14 @@ func (o *Outbox) Queued() int { return o.fresh.writes + o.old.writes }
 // Flying returns the number of flights that are under way.
 func (o *Outbox) Flying() int { return len(o.flights) }
 
+// LongestFlight returns for how long the oldest flight has been under way, or 0.
+func (o *Outbox) LongestFlight(now time.Duration) (longest time.Duration) {
+	for _, f := range o.flights {
+		longest = max(longest, now-f.Left)
+	}
+	return longest
+}
+
 // Behind tells whether some write has waited for so long that it is old.
 func (o *Outbox) Behind(now time.Duration) bool {
 	isOld := func(c *Call) bool { return c != nil && now-c.began > newFor }

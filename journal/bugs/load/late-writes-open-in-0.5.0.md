@@ -1,9 +1,21 @@
-# Seven ways to a late write have a test, and no fix yet (open)
+# Writes stay on a far connection that crawls, if no nearer node comes back (open)
 
-**Found by** independent tests of 0.4.0 under load, by models. Each showed on real processes. No fix has been tried.
+The known issue is `far-connection-crawls`.
 
-The finds that need 16 idle cores or minutes of load cannot run in CI. So each has a small test of its cause, which is expected to fail. A fix must also pass the find's own case.
+**Found by** a model that tried to break its own [fix for a lost moment](load4-lost-moment-strands-writes.md), on real processes.
 
-| bug | how it showed | cause | what its test shows |
-|---|---|---|---|
-| `load4-lost-moment-strands-writes` | At the peak between regions, 300 ms of lost packets at the clients cost up to 5 s. | The client tries the far leader over a connection that crawls, and never recalls writes from a leader. | With fake nodes, a write waits out the whole crawl, though the near node is back at once. |
+**How it showed.** The load was that fix's. The clients lost their own region's nodes for 5 s, and their packets to all others for the first 300 ms of that. Each run had four such moments, on ten cores that were nearly full.
+
+| run | the worst wait after each moment, in seconds |
+|---|---|
+| before that fix | 3.3, 3.0, 4.5, 4.2 |
+| after it | 3.5, 3.6, 3.6, 5.2 |
+| its first version, with no loss on the far paths | 1.9, 1.9, 1.8, 2.0 |
+
+These runs are too few to tell whether the fix has made it worse.
+
+**Likely cause,** from the code, and not from a trace. The recalled requests share busy records, so each follows the one before, and a request that follows takes the same connection (`takeOff`). About a second of writes then sits on one connection whose window the loss has shut. Nothing recalls writes from the entry node itself while it leads.
+
+**No fix has been tried.** One could recall the writes of a single connection. But even a fresh one needs six round trips for 800 KB, so a chain probably has to be spread over several as well.
+
+**Test.** `TestAWriteOnAConnectionThatCrawlsIsSentAgainOnAnother` is expected to fail. With fake nodes, a write waits 4.7 s on one connection while another would be quick.
