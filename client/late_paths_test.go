@@ -10,9 +10,20 @@ import (
 	"tidewater.example/tidewater/internal/lab/known"
 )
 
-// The client's region has lost its route to the leader's, and only the third region can take its writes. Detours are tried in a random order.
 func TestAClientBeyondACutRouteFindsADetourInTime(t *testing.T) {
-	var worst time.Duration
+	if worst := worstWaitBeyondACutRoute(t, 0); worst > 2*time.Second {
+		t.Errorf("the worst wait is %v", worst)
+	}
+}
+
+func TestSuchAClientIsInTimeWithABusyGuideToo(t *testing.T) {
+	worst := worstWaitBeyondACutRoute(t, 60*time.Millisecond)
+	known.Bug(t, "rec4-route-cut-strands-own-node", func() error { return known.Excess("the longest wait", worst, 2*time.Second, 4*time.Second) })
+}
+
+// The client's region has lost its route to the leader's, and only the third region can take its writes. Detours are tried in a random order.
+func worstWaitBeyondACutRoute(t *testing.T, stall time.Duration) (worst time.Duration) {
+	t.Helper()
 	for range 20 {
 		bubble.Run(t, func(t *testing.T) {
 			f := newFakesOf(t, 12)
@@ -25,6 +36,7 @@ func TestAClientBeyondACutRouteFindsADetourInTime(t *testing.T) {
 			save(t, c, record(0))
 			f.change(func() {
 				f.paused = map[string]bool{"n1": true, "n2": true, "n3": true, "n4": true}
+				f.stall = stall
 				f.onWrite = func(call *fakeCall, request *entry.Request) {
 					if !region[call.node] {
 						call.answer(f.save(request))
@@ -36,7 +48,7 @@ func TestAClientBeyondACutRouteFindsADetourInTime(t *testing.T) {
 			worst = max(worst, wait)
 		})
 	}
-	known.Bug(t, "rec4-route-cut-strands-own-node", func() error { return known.Excess("the worst wait", worst, 2*time.Second, 4*time.Second) })
+	return worst
 }
 
 // After a moment of lost packets the client tries the far leader, over a connection that has met the same loss, and so crawls.

@@ -1,4 +1,4 @@
-# Beyond a cut route, a client tried its detours one after another
+# Beyond a cut route, a client tried its detours one after another (partly open)
 
 **Found by** an independent test of 0.4.0 with 12 voters in three regions, by a model.
 
@@ -16,3 +16,14 @@ since asking for all at once [has starved nodes before](../../decisions/detours.
 **Test.** `TestAClientBeyondACutRouteFindsADetourInTime`, which was the expected failure.
 
 **Cost.** In an election of over half a second, such a client opens a detour to every node. It closes them 10 s later.
+
+**What is left.** The find's script still fails, on a machine that other work was loading. It has not been run on idle cores.
+
+| form | cores idle | worst wait |
+|---|---|---|
+| as above | 16% | 3.11 s |
+| as above | 28% | 2.32 s |
+| the others follow after 50 ms (undone) | 16% | 2.36 s |
+
+We think that a busy guide brings the old pace back. `TestSuchAClientIsInTimeWithABusyGuideToo` shows that with fake nodes, and is expected to fail. The real runs were not traced.
+We also tried asking for all at once where the nodes are far apart. But a client that reaches one node knows no distances, and so flooded a slow guide again.
