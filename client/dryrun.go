@@ -98,8 +98,9 @@ func (r *dryRun) judge(write entry.Write, forApproval bool, by rules.Context) (v
 		return nil
 	}
 	// What the approved write would do is what it would do if nobody demanded approval.
-	member, _ := roster.Member(by.Member)
-	member.Controls.NeedsApproval = nil
+	if member, _ := roster.Member(by.Member); member.Controls != nil {
+		member.Controls.NeedsApproval = nil
+	}
 	return trade.Apply(r, by, roster, write)
 }
 

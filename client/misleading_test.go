@@ -49,3 +49,22 @@ func TestALeaversPreviewOfAConflict(t *testing.T) {
 		t.Errorf("the preview of a record says: %v", err)
 	}
 }
+
+func TestASuccessorThatHasLeftPreviewsItsDrawings(t *testing.T) {
+	r := startRig(t)
+	terms := trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: trade.MaxExpiry, Cap: trade.Whole}
+	must(r.open("bank1").Write(patiently(t), trade.IssueCredit("bank1/C", trade.CreditParties{Beneficiary: trade.Party{Member: "bank4"}}, terms)))
+	r.pass(governance.Action{Members: governance.MemberChange{Remove: []string{"bank5"}, Succeed: []governance.Succession{{Leaver: "bank5", Successor: "bank4"}}}})
+	r.pass(governance.Action{Members: governance.MemberChange{Remove: []string{"bank4"}}})
+	leaver := r.open("bank4")
+	must(leaver.Get(patiently(t), client.Read{})) // From now on only nodes that know it has left may answer.
+	present := client.Action{Event: trade.Event{Op: trade.OpPresent, Document: "bank1/C", Ref: "p", Drawing: "1", Share: 1}}
+	if _, err := leaver.Preview(patiently(t), present); err != nil {
+		t.Errorf("the preview says: %v", err)
+	}
+	present.ForApproval = true
+	_, err := leaver.Do(patiently(t), present)
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Rule != client.RuleAwaitingApproval {
+		t.Errorf("the filing says: %v", err)
+	}
+}

@@ -13,6 +13,7 @@ const (
 	BillPrefix        = 'b'
 	CreditPrefix      = 'c'
 	DrawingPrefix     = 'd'
+	FilingPrefix      = 'f'
 	GovernancePrefix  = 'g'
 	HistoryPrefix     = 'h'
 	InstructionPrefix = 'i'

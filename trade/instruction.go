@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 )
 
 // InstructionState says what has become of an instruction.
@@ -54,6 +55,26 @@ const instructionKeyExtra = 18
 func AppendFiledKey(b []byte, member string, w *entry.Write) []byte {
 	var scratch [256]byte
 	return appendInstructionID(append(b, byte(KindInstruction)), member, w.Append(scratch[:0]))
+}
+
+// CallKey returns the key of the row that has the position at which a presentation or certification was last filed. A client takes
+// the bills' versions, or the claim, from the state, so the key leaves those out. It is nil unless w is such an event, or files one.
+func CallKey(member string, w *entry.Write) []byte {
+	if w.Op != OpPresent && w.Op != OpCertify && w.Op != OpFileInstruction {
+		return nil
+	}
+	e, err := ParseEvent(*w)
+	if err == nil && e.Op == OpFileInstruction {
+		e, err = parseFiled(e.Filed)
+	}
+	if err != nil || e.Op != OpPresent && e.Op != OpCertify {
+		return nil
+	}
+	e.Claim = Claim{}
+	for i := range e.Bills {
+		e.Bills[i].Version = 0
+	}
+	return appendInstructionID([]byte{rules.FilingPrefix}, member, e.FiledBody())
 }
 
 // DecodeInstruction decodes an instruction's row. The result shares memory with value.

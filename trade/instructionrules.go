@@ -61,6 +61,9 @@ func (s *step) fileInstruction(in *Instruction) error {
 		return s.notPermitted(s.signingKey, err)
 	}
 	*in = Instruction{ID: in.ID, State: InstructionWaiting, FiledBy: s.signingKey, FiledAt: s.sketcher.Now(), Body: s.event.Filed, History: in.History}
+	if key := CallKey(s.signer, s.write); key != nil && !s.beforeVersion5() {
+		s.sketcher.Put(key, 0).AppendPosition()
+	}
 	return nil
 }
 
@@ -115,11 +118,14 @@ func (s *step) useApproval(body []byte) error {
 // repeat or a stray copy would save it once the demand is lifted, though its instruction is cancelled, or about to be.
 func (s *step) checkUnfiled() *rules.Denial {
 	key := AppendFiledKey(s.sketcher.Room(len(s.signer)+instructionKeyExtra), s.signer, s.write)
-	if s.rows.Get(key) == nil {
-		return nil
+	if s.rows.Get(key) != nil {
+		in, _ := s.loadInstruction(string(key[1:]))
+		return rules.NotNow(RuleNeedsApproval, "a write that has been filed is saved only by an approval: %s", in.Summary())
 	}
-	in, _ := s.loadInstruction(string(key[1:]))
-	return rules.NotNow(RuleNeedsApproval, "a write that has been filed is saved only by an approval: %s", in.Summary())
+	if key := CallKey(s.signer, s.write); key != nil && s.rows.Get(key) != nil {
+		return rules.NotNow(RuleNeedsApproval, "this write was filed before a bill changed, so one key can save it only under a new reference")
+	}
+	return nil
 }
 
 func (in *Instruction) refuse(rule, reason string) *rules.Denial {

@@ -58,7 +58,7 @@ func SplitKey(key []byte) (kind Kind, id, drawing string) {
 	return Kind(key[0]), string(first), string(second)
 }
 
-// Keys visits the keys of the rows that a write by a member will read, except for history pages, AppendFiledKey and LeaversKeys.
+// Keys visits the keys of the rows that a write by a member will read, except for history pages, AppendFiledKey, CallKey and LeaversKeys.
 // It may build them in scratch, so visit must not keep them.
 func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 	op := &ops[w.Op]

@@ -83,7 +83,7 @@ func TestASuccessorsRepeatInItsOwnNameIsNotSavedAgain(t *testing.T) {
 			w.succeed("bank2", "bank3")
 			repeat := write("17", "SUCCESSOR")
 			denial, _ := errors.AsType[*rules.Denial](w.lead("bank3", repeat))
-			if denial == nil || denial.Rule != trade.RuleConflict || denial.Final != (version >= 5) || (w.try("bank3", repeat) == nil) != (version < 5) {
+			if denial == nil || denial.Rule != trade.RuleConflict || denial.Final || (w.try("bank3", repeat) == nil) != (version < 5) {
 				t.Errorf("under version %d, the repeat of a %s gets %v", version, name, denial)
 			}
 			if err := errors.Join(w.lead("bank3", write("elsewhere", "OTHER")), w.lead("bank3", write("18", "NEW"))); err != nil {

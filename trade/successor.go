@@ -52,7 +52,7 @@ func (s *step) denyRepeat(leaver string, row []byte) error {
 		return nil
 	}
 	denial := rules.Refuse(RuleConflict, "a write to %s under reference %q is saved already in the name of %s, at position %d", e.Document, e.Ref, leaver, position)
-	denial.Final = !s.beforeVersion5()
+	denial.Final = !s.beforeVersion5() && e.For != "" // A vote may name another successor, and so free the signer's own name.
 	return s.fromVersion5(denial)
 }
 

@@ -89,10 +89,7 @@ func (r *rights) confine(frame protocol.Frame) error {
 	switch frame.Kind {
 	case protocol.KindGet:
 		call, _ := protocol.ParseGet(frame.Body)
-		allowed = !slices.ContainsFunc(call.Keys, func(key []byte) bool {
-			return len(key) > 0 && !bytes.HasPrefix(key, rules.AppendReferenceKey(nil, r.reader, "")) && !bytes.HasPrefix(key, trade.Key(trade.KindInstruction, r.reader+"/")) &&
-				!slices.Contains([]byte{rules.BillPrefix, rules.CreditPrefix, rules.DrawingPrefix, rules.HistoryPrefix, rules.GovernancePrefix}, key[0])
-		})
+		allowed = !slices.ContainsFunc(call.Keys, func(key []byte) bool { return !r.leaverMayGet(key) })
 	case protocol.KindScan:
 		call, err := protocol.ParseScan(frame.Body)
 		kind, _, _ := trade.SplitKey(call.Prefix)
@@ -115,6 +112,20 @@ func (r *rights) confine(frame protocol.Frame) error {
 		return nil
 	}
 	return confined(r.reader)
+}
+
+// leaverMayGet allows every row that the rules may read for the member's own writes, since its client previews those.
+func (r *rights) leaverMayGet(key []byte) bool {
+	if len(key) == 0 {
+		return true
+	}
+	switch key[0] {
+	case rules.BillPrefix, rules.CreditPrefix, rules.DrawingPrefix, rules.HistoryPrefix, rules.GovernancePrefix:
+		return true
+	case rules.InstructionPrefix, rules.FilingPrefix:
+		return bytes.HasPrefix(key[1:], []byte(r.reader+"/"))
+	}
+	return slices.ContainsFunc(namesOf(r.roster, r.reader), func(name string) bool { return bytes.HasPrefix(key, rules.AppendReferenceKey(nil, name, "")) })
 }
 
 func confined(member string) error {

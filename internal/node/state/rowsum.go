@@ -124,7 +124,7 @@ func (h *rowHasher) of(key, value []byte) setHasher {
 
 // recordedPosition returns the position that a row records, or 0 for a row of governance.
 func recordedPosition(key, value []byte) uint64 {
-	if key[0] == rules.ReferencePrefix {
+	if key[0] == rules.ReferencePrefix || key[0] == rules.FilingPrefix {
 		position, _ := binary.Uvarint(value)
 		return position
 	}

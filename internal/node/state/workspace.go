@@ -176,6 +176,9 @@ func (w *workspace) wantRows(s *signed, limit int) {
 		if write.Op < entry.FirstGovernanceOp {
 			trade.Keys(w.scratch[:], write.Write, w.want)
 			w.want(trade.AppendFiledKey(w.scratch[:0], s.member, &write.Write))
+			if key := trade.CallKey(s.member, &write.Write); key != nil {
+				w.want(key)
+			}
 			if w.roster != nil {
 				trade.LeaversKeys(w.roster, s.member, &write.Write, func(_ string, key []byte) { w.want(key) })
 			}
