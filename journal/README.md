@@ -227,6 +227,9 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent test of the fixes to storage and buckets](checks/storage-fixes-tested.md) | A second test of the fixes to vouching, snapshots, buckets and damaged packs. |
 | [An independent check after the last fixes of 0.5.0](checks/later-fixes-tested.md) | A light record under faults, and a test of the fixes that the second tests led to. |
 | [An independent test of the fixes to the auditor's tools](checks/audit-fixes-tested.md) | A second test of the fixes to exports and to the auditor's verdicts. |
+| [The core under power cuts, full disks, clock jumps and a dishonest leader](checks/record-with-liars-and-power-cuts.md) | The core: a dishonest leader, power cuts, full disks, clocks and a large store. |
+| [Credits, successors and the clients of 0.5.0, tested from outside](checks/credits-and-successors-tested.md) | Credits through the gateway under faults, successors, bulk issue and both pages. |
+| [The operator's tools of 0.5.0, tested](checks/upgrades-and-backups-tested.md) | Upgrades from 0.4.0, backups, and recoveries during changes. |
 
 ## Measurements
 

@@ -56,6 +56,10 @@ Elections, replication, changes of the voters and ledger time.
 - [One slow voter in a bare majority backdated writes after a power cut](consensus/title5-one-slow-voter-backdates-after-restart.md)
 - [A step back of all clocks let the next step ahead count at once](consensus/title5-step-back-opens-step-ahead.md)
 - [One member's fast clocks moved ledger time ahead while another voter was down](consensus/last5-one-members-fast-clock-leaps-time.md)
+- [Writes waited 5 s after an outage of two days](consensus/lead4-long-outage-delays-writes.md)
+- [A transition on the enlistments of wiped joiners halts the ledger (open)](consensus/lead4-old-enlistments-halt-ledger.md)
+- [Members that all reach one follower do not stop a leap (open in even sets)](consensus/members-at-one-node-hold-no-time.md)
+- [One slow voter in a bare majority of an odd set backdated writes (partly open)](consensus/slow-voter-backdates-odd-set.md)
 
 ## Links
 
@@ -83,6 +87,8 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A leader stays on a line that loses most of its packets (open)](links/leader-stays-on-bad-line.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 - [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)
+- [A silent first nameserver held up writes, and status called every node down](links/first-nameserver-down.md)
+- [Verdicts died with a spare link, and writes waited 2.2 s](links/lead4-crossed-dials-lose-verdicts.md)
 
 ## Load
 
@@ -110,6 +116,9 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [Open watches had no bound across connections](load/watches-exhaust-memory.md)
 - [Floods from outside, and what only the machine guards (open)](load/what-only-the-machine-guards.md)
 - [Seven ways to a late write have a test, and no fix yet (open)](load/late-writes-open-in-0.5.0.md)
+- [After 300 ms of lost packets at the clients, writes waited up to 5 s](load/load4-lost-moment-strands-writes.md)
+- [With history on a slow disk, repeats of old writes held up the receipts of new ones](load/load4-receipts-wait-behind-repeats.md)
+- [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
 
 ## Storage
 
@@ -185,6 +194,11 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A new node stored a snapshot though its bucket had a fresh one](storage/sto5-replacement-uploads-snapshot-again.md)
 - [A steady upload through a local proxy is called silent](storage/sto5-slow-upload-called-silent.md)
 - [Exports from a trickling bucket delay receipts that are on the disk](storage/sto5-trickling-bucket-holds-receipts.md)
+- [While a bucket was down, nothing brought its history back](storage/disk4-dead-bucket-hides-returned-history.md)
+- [A secret from a file of credentials was cut short at `#` or `;`](storage/field4-credentials-file-cuts-secret.md)
+- [A spare pack that root had copied in stopped the node's next start](storage/lead4-root-copied-pack-stops-next-start.md)
+- [Two messages gave one cause for every failure of their kind](storage/messages-that-named-the-wrong-cause.md)
+- [The repeat of an old write waits while no bucket gives its entry](storage/repeat-awaits-dead-buckets.md)
 
 ## Disks
 
@@ -220,6 +234,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [Two of a node's own volumes could trade places unnoticed](disks/volumes-trade-parts.md)
 - [A young joiner that loses its log counts as an empty disk](disks/young-voter-without-log.md)
 - [An operator could vouch for a copy of another node's disk, and a saved write was lost](disks/ops4-vouch-takes-another-nodes-disk.md)
+- [An operator could vouch for another node's disk if the copy lacked its labels](disks/vouch-takes-unlabelled-copy.md)
 
 ## Recovery
 
@@ -264,6 +279,14 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A second recovery took its base from a void disk](recovery/rcv5-void-disk-with-other-voters-passes.md)
 - [A reader of the side of a fork that a recovery gave up is told too little](recovery/reader-of-dropped-fork-misled.md)
 - [A plan stopped at a pack whose index had a damaged first page](recovery/sto5-plan-stops-at-bad-first-index-page.md)
+- [A feed that a recovery had stopped suggested a void position](recovery/feed-hints-at-void-position.md)
+- [A kept receipt deep in an uncertified tail was called void](recovery/kept-receipt-deep-in-tail.md)
+- [A recovery dropped the zeroed end of a copied log without a word](recovery/log-of-zeros-passes-for-older.md)
+- [A plan that dropped an order left out the packs which that order had made void](recovery/plan-drops-void-packs-unasked.md)
+- [A recovery could not make one sound state out of several damaged ones](recovery/plan-joins-no-damaged-states.md)
+- [A planner could make two orders with one fingerprint](recovery/planner-names-two-lists-of-signers.md)
+- [An install called a node a voter that had been started on a half-filled disk](recovery/started-on-half-filled-disk.md)
+- [A void pack passed for true if it lay alone between true ones](recovery/void-pack-among-true-ones.md)
 
 ## Upgrades
 
@@ -357,6 +380,16 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A dossier was called refused after its certification had been saved](client/out5-dossier-refused-after-saving.md)
 - [A client of 0.4.0 was shut out of a record by its own fence](client/out5-old-client-fences-itself-off.md)
 - [A client of 0.4.0 could not write to existing rows while ledger time stood](client/out5-old-client-stalls-while-time-stands.md)
+- [A token that gives its public key as a bit string could not be used](client/field4-hsm-bit-string-point.md)
+- [A token that was write-protected, or short of sessions, signed nothing](client/field4-hsm-needs-four-rw-sessions.md)
+- [One command asked its HSM for 30 signatures](client/field4-slow-hsm-signs-for-every-node.md)
+- [A profile's hung disk kept its client from learning of new nodes, and from closing](client/hung-profile-hides-new-nodes.md)
+- [A leaver's preview of a conflict said "not now"](client/leavers-preview-says-not-now.md)
+- [Beyond a cut route, a client tried its detours one after another (partly open)](client/rec4-route-cut-strands-own-node.md)
+- [With its profile on a share, a client waited seconds for its receipts](client/sdk4-profile-on-share-stalls-writes.md)
+- [Two votes on a hung governance HSM held up a gateway's trade](client/sdk5-hung-governance-hsm-stalls-trade.md)
+- [A space after the PIN in its file cost one of the token's tries](client/space-after-pin-costs-a-try.md)
+- [A client whose nodes had all retired named no remedy](client/stranded-client-not-told-of-seeds.md)
 
 ## Trade
 
@@ -428,6 +461,11 @@ Bills, credits, documents and bulk issue.
 - [A successor that repeated a presentation in its own name drew twice](trade/out5-successor-same-request-draws-twice.md)
 - [A bulk issue's `--blank` reached bills "to order of" a bank, if they were wrapped or lacked a field](trade/title5-default-blank-reaches-doubt.md)
 - [Ditto marks at the left of a manifest dropped every other bill](trade/title5-ditto-marks-drop-bills.md)
+- [One key saved the repeat of a cancelled certification](trade/cli6-cancelled-certification-saved.md)
+- [An honour that had been refused was saved once a vote named another successor](trade/cli6-refused-honour-saved-after-new-successor.md)
+- [A successor that had left could not preview or file the events of its drawings](trade/cli6-successor-that-left-cannot-preview.md)
+- [Without `--version`, a member consented to terms that had replaced the ones it read](trade/default-consents-to-replaced-terms.md)
+- [A successor could not draw on an inherited credit with a new bill](trade/trade4-inherited-credit-takes-no-bill.md)
 
 ## Governance
 
@@ -483,6 +521,7 @@ Founding, votes, the guard on votes, and members' keys.
 - [By default, up founded a ledger that one member could fork](governance/up-founds-an-odd-set.md)
 - [An HSM that died between the drafts of a rotation blocked every later rotation](governance/ctl5-dead-hsm-blocks-offline-rotation.md)
 - [A profile whose writer key was revoked could not draft a new one](governance/ctl5-revoked-profile-cannot-prepare.md)
+- [The rotation of a revoked key gave a key that could only read, and said nothing](governance/trade4-rotation-drops-limits.md)
 
 ## Audit
 
@@ -609,6 +648,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [A slow reload left the token on the browser's disk](back-office/con5-slow-reload-leaves-token-on-disk.md)
 - [The console voted a member out on an old list of its bills](back-office/con5-vote-on-old-unfinished-business.md)
 - [A write was signed 50 s after its token had been removed](back-office/sdk5-removed-token-writes-on.md)
+- [A bulk issue kept every bill, receipt and result in memory](back-office/bulk-issue-holds-every-bill.md)
 
 ## Lab
 
@@ -631,3 +671,6 @@ The tests themselves.
 - [Eleven bugs have their scripts as expected failures, and no fix yet (open)](lab/scripted-bugs-open-in-0.5.0.md)
 - [Three tests failed now and then in their set-up](lab/three-races-in-new-set-ups.md)
 - [The test of a long link's strands failed once in CI (cause inferred)](lab/long-link-test-starved.md)
+- [A test of a bucket's snapshot went on before the bucket had one](lab/bucket-test-took-archives-snapshot.md)
+- [Scenarios of damage passed although they had done no damage](lab/missed-flips-passed.md)
+- [The fault suite sent no write under dual control, and no offer](lab/suite-had-no-dual-control.md)
