@@ -230,6 +230,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The core under power cuts, full disks, clock jumps and a dishonest leader](checks/record-with-liars-and-power-cuts.md) | The core: a dishonest leader, power cuts, full disks, clocks and a large store. |
 | [Credits, successors and the clients of 0.5.0, tested from outside](checks/credits-and-successors-tested.md) | Credits through the gateway under faults, successors, bulk issue and both pages. |
 | [The operator's tools of 0.5.0, tested](checks/upgrades-and-backups-tested.md) | Upgrades from 0.4.0, backups, and recoveries during changes. |
+| [The manual's warnings, read for unsafe defaults](checks/warnings-read.md) | Each warning and safety flag, and why it stays or went. |
+| [What became of the eased checks of 0.4.0](checks/eased-checks.md) | The outcome of each item that has been taken up. |
 
 ## Measurements
 

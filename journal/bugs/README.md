@@ -115,7 +115,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [Padding paid for a flood's work, so one member or leaver still took the whole leader](load/unreached-writes-pay-for-flood.md)
 - [Open watches had no bound across connections](load/watches-exhaust-memory.md)
 - [Floods from outside, and what only the machine guards (open)](load/what-only-the-machine-guards.md)
-- [Seven ways to a late write have a test, and no fix yet (open)](load/late-writes-open-in-0.5.0.md)
+- [Writes stay on a far connection that crawls, if no nearer node comes back (open)](load/late-writes-open-in-0.5.0.md)
 - [After 300 ms of lost packets at the clients, writes waited up to 5 s](load/load4-lost-moment-strands-writes.md)
 - [With history on a slow disk, repeats of old writes held up the receipts of new ones](load/load4-receipts-wait-behind-repeats.md)
 - [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
@@ -267,9 +267,9 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A call that waited through a recovery kept demanding a void size](recovery/sdk4-waiting-write-misses-recovery.md)
 - [Two members could make different orders of one plan](recovery/two-orders-of-one-plan.md)
 - [Void packs in a bucket passed for the true ones](recovery/void-packs-pass-for-true.md)
-- [Three things about a recovery's plan stay open, and three more are no bugs](recovery/what-a-plan-still-cannot-do.md)
+- [Three things that a recovery leaves undone are no bugs](recovery/what-a-plan-still-cannot-do.md)
 - [Three fixes to recovery each held only for the steps of its script](recovery/fixes-that-held-only-for-their-scripts.md)
-- [A late mark of a void event is taken once the new feed has passed its position](recovery/late-mark-skips-new-events.md)
+- [A late mark of a void event was taken once the new feed had passed its position](recovery/late-mark-skips-new-events.md)
 - [A plan that replaced an order passed over the disk that it was made for](recovery/rcv5-better-plan-ignores-found-disk.md)
 - [After a recovery, a feed named a cursor that skipped unhandled events](recovery/rcv5-feed-advice-skips-saved-events.md)
 - [A repeated install called a half-filled node a new voter](recovery/rcv5-half-filled-voter-called-installed.md)
@@ -454,7 +454,7 @@ Bills, credits, documents and bulk issue.
 - [A paper bill was issued as an electronic one](trade/trade4-paper-bill-issued-to-bearer.md)
 - [No presentation with a bill could be approved](trade/trade4-presentation-never-approved.md)
 - [A preview said "refused" of a presentation that was only "not now"](trade/trade4-preview-refuses-presentation.md)
-- [A client of 0.4.0 can still save the retry of a cancelled presentation](trade/ctl5-old-gateway-saves-cancelled-presentation.md)
+- [A client of 0.4.0 saved the retry of a cancelled presentation](trade/ctl5-old-gateway-saves-cancelled-presentation.md)
 - [Under a leader of 0.4.0, one key saved a surrender that its preview said would be filed](trade/ctl5-preview-promises-filing-on-old-leader.md)
 - [A successor's repeat was called refused, and then saved by its approval](trade/out5-successor-refused-repeat-is-approved.md)
 - [A successor's repeat of a put overwrote a later value](trade/out5-successor-repeat-overwrites-record.md)
@@ -576,9 +576,9 @@ Receipts, the verifiers, exports and the monitor.
 - [Without gaps.json an export could not prove entries of which it had the only copy](audit/ops5-lost-gaps-file-costs-held-entries.md)
 - [A folder of packs failed its audit if it held an anchor.json](audit/packs-beside-anchor-called-invalid.md)
 - [An older `--order` hid the newer one of the profile in `TIDEWATER_AS`](audit/title5-older-order-hides-default-profiles.md)
-- [An accepted loss is called a fault once its proposal is lost (open)](audit/aud5-lost-proposal-called-fault.md)
+- [An accepted loss was called a fault once its proposal was lost](audit/aud5-lost-proposal-called-fault.md)
 - [A gap with too few votes hid a fork from the audit](audit/aud5-unsettled-loss-hides-fork.md)
-- [A void receipt gets no verdict beside a void anchor or export (open)](audit/aud5-void-receipt-gets-no-verdict.md)
+- [A void receipt got no verdict beside a void anchor or export](audit/aud5-void-receipt-gets-no-verdict.md)
 
 ## Back office
 
@@ -667,8 +667,6 @@ The tests themselves.
 - [Two tests rested on chance](lab/tests-that-rested-on-chance.md)
 - [Expected failures could hide a loss, a crash or a case that never ran](lab/expected-failures-hid-others.md)
 - [The disaster tests asked the product how many recoveries there had been](lab/judge-counts-by-the-product.md)
-- [Eight smaller bugs stay open in 0.5.0](lab/smaller-bugs-open-in-0.5.0.md)
-- [Eleven bugs have their scripts as expected failures, and no fix yet (open)](lab/scripted-bugs-open-in-0.5.0.md)
 - [Three tests failed now and then in their set-up](lab/three-races-in-new-set-ups.md)
 - [The test of a long link's strands failed once in CI (cause inferred)](lab/long-link-test-starved.md)
 - [A test of a bucket's snapshot went on before the bucket had one](lab/bucket-test-took-archives-snapshot.md)
