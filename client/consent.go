@@ -40,7 +40,7 @@ func (s actionSaver) checkConsent(ctx context.Context, a *Action, e *trade.Event
 		past, err := s.timeline.eventAt(ctx, kind, e.Document, mark, false)
 		if err != nil && !isLost(err) {
 			return unread(a, err)
-		} else if err == nil && s.settlesTerms(e, past) {
+		} else if err == nil && past.Member == s.profile.Name && past.Details.Op != trade.OpAdvise { // An advice may be another desk's routine.
 			return nil
 		}
 		if slices.Contains(consentsTo[e.Op], past.Details.Op) && (e.Op != trade.OpTake || past.Details.Offer.To.Member == s.actor(e)) {
@@ -52,11 +52,4 @@ func (s actionSaver) checkConsent(ctx context.Context, a *Action, e *trade.Event
 		}
 	}
 	return nil
-}
-
-// settlesTerms tells whether no terms from before a past event can be meant by a consent.
-func (s actionSaver) settlesTerms(consent *trade.Event, past Event) bool {
-	changedHands := consent.Op == trade.OpTake && !past.Details.Holder.IsZero() && past.Details.Holder.Member != past.Member
-	// An advice says nothing of the terms, and may be another desk's routine.
-	return changedHands || past.Member == s.profile.Name && past.Details.Op != trade.OpAdvise
 }

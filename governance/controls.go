@@ -129,6 +129,9 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 	if m == nil {
 		return nil, rules.NotNow("unknown-member", "%s is not a member", c.Member)
 	}
+	if m.Controls != nil && r.ApplyVersion >= KeptLimitsVersion {
+		m.spellRevokedLimits()
+	}
 	m.Controls = cmp.Or(change.Controls, m.Controls, new(Controls))
 	for _, limited := range change.Keys {
 		i := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Number == limited.Key })
@@ -155,6 +158,15 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 }
 
 func (k Key) hasLists() bool { return k.Limits != nil && !k.Limits.OnlyReads() }
+
+// spellRevokedLimits gives lists to the writer keys that have been revoked since the last change, and were never limited.
+func (m *Member) spellRevokedLimits() {
+	for i, key := range m.Keys {
+		if key.Revoked && !key.Governance && key.Limits == nil {
+			m.Keys[i].Limits = new(key.Limits.Spelled())
+		}
+	}
+}
 
 // forgetRevokedLimits leaves their lists to so many revoked keys, the newest first. All others may then do nothing.
 func (m *Member) forgetRevokedLimits(room int) {

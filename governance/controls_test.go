@@ -85,3 +85,17 @@ func TestARevokedKeyKeepsItsLimitsUntilTheyAreMoved(t *testing.T) {
 		w.wantDenied(w.write("bank1", governance.ChangeControls("again", limit(last-1))), "key-revoked", "is revoked")
 	}
 }
+
+func TestARevokedKeyThatWasNeverLimitedKeepsItsRights(t *testing.T) {
+	w := newWorld(t, 12, 4)
+	for range 2 {
+		w.must(w.write("bank1", governance.AddKey(governancetest.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey()))))
+	}
+	for key := uint32(1); key <= 2; key++ { // The first is revoked before the member has controls.
+		w.must(w.write("bank1", governance.RevokeKey(key)))
+		w.must(w.write("bank1", governance.ChangeControls(fmt.Sprint("after", key), limit(3, "bill"))))
+		if revoked, _ := w.roster.Key("bank1", key); revoked.Limits.MayWrite("credit.note") != (key == 2) {
+			t.Errorf("key %d has the limits %v", key, revoked.Limits)
+		}
+	}
+}

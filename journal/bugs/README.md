@@ -466,6 +466,7 @@ Bills, credits, documents and bulk issue.
 - [A successor that had left could not preview or file the events of its drawings](trade/cli6-successor-that-left-cannot-preview.md)
 - [Without `--version`, a member consented to terms that had replaced the ones it read](trade/default-consents-to-replaced-terms.md)
 - [A successor could not draw on an inherited credit with a new bill](trade/trade4-inherited-credit-takes-no-bill.md)
+- [A take without a version still consented to a new holder's offer](trade/dev6-take-consents-after-new-holder.md)
 
 ## Governance
 
@@ -522,6 +523,7 @@ Founding, votes, the guard on votes, and members' keys.
 - [An HSM that died between the drafts of a rotation blocked every later rotation](governance/ctl5-dead-hsm-blocks-offline-rotation.md)
 - [A profile whose writer key was revoked could not draft a new one](governance/ctl5-revoked-profile-cannot-prepare.md)
 - [The rotation of a revoked key gave a key that could only read, and said nothing](governance/trade4-rotation-drops-limits.md)
+- [The rotation of a revoked key that was never limited gave one that could only read](governance/dev6-rotation-drops-unlimited-keys-rights.md)
 
 ## Audit
 

@@ -15,6 +15,12 @@ func TestNoDefaultConsentsToTermsThatHaveReplacedOthers(t *testing.T) {
 		bank2    0 bill offer shipper1/B --to bank3 --against-payment
 		bank3    2 bill take shipper1/B --json => terms-changed
 		bank3    0 bill take shipper1/B --version 8
+		shipper1 0 bill issue --file samples/cover.txt --number D --holder shipper2 --blank
+		shipper2 0 bill offer shipper1/D --to bank3
+		shipper2 0 bill retract shipper1/D
+		shipper2 0 bill transfer shipper1/D --to bank1
+		bank1    0 bill offer shipper1/D --to bank3 --against-payment
+		bank3    2 bill take shipper1/D => name the version
 		bank1    0 credit issue --file samples/credit.txt --number C --beneficiary shipper2 --confirming bank2 --expiry 2999-04-30
 		bank2    0 credit confirm bank1/C
 		bank1    0 credit amend bank1/C --file samples/credit.txt --expiry 2999-05-30

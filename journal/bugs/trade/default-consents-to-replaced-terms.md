@@ -10,6 +10,8 @@ and `credit confirm` would confirm a credit whose cap had been raised.
 **Fix.** Such a consent goes only if it can mean one thing. The client reads back through the document's changes to its member's own last one. If others have stated terms twice since, the call is wrong, and asks for the version.
 So it is if one of those entries is lost, or there are over 16 of them.
 
+**A wrong guess.** At first the client also stopped reading where the bill had changed hands. [That left a way](dev6-take-consents-after-new-holder.md).
+
 **Not chosen.** To demand the version always would break every script, also where nothing can be mistaken.
 
 **Where else.** A carrier's `accept` answers a surrender, which only the carrier can end. `paid` follows the holder's own offer. A vote names the hash of its proposal, and a drawing never changes.
