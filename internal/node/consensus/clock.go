@@ -22,6 +22,7 @@ type clock struct {
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
 	lastAgreed              entry.Time // and the one that this node judged dates by at its last commit
+	startedBy               entry.Time // and that of the date of its log, until it first signs; see committed
 }
 
 func (k *clock) advance(reading Now) {

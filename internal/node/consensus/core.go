@@ -124,7 +124,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.dater = dater{log: log, clock: &c.clock, peers: &c.peers, timing: c.timing, eventf: c.eventf}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset, base: offset}
-	c.clock.lastAgreed = c.clock.offsetOf(log.Time())
+	c.clock.startedBy = c.clock.offsetOf(log.Time())
 	c.disk.size, c.catchUp.byLog = log.Size(), config.FromSnapshot
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {

@@ -168,8 +168,8 @@ func (k *clock) latestFair() entry.Time { return max(k.offsetOf(k.reading.Wall),
 // committed notes the clocks by which a commit was judged. A start goes by the date of its log, and that holds too for the
 // certified entries on which it first catches up. It must not hold once the node signs, or each election could move ledger time on.
 func (k *clock) committed(date entry.Time, hasSigned bool) {
-	if k.lastAgreed = k.latestFair(); !hasSigned {
-		k.lastAgreed = max(k.lastAgreed, k.offsetOf(date))
+	if k.lastAgreed, k.startedBy = k.latestFair(), 0; !hasSigned {
+		k.startedBy = k.offsetOf(date)
 	}
 }
 
@@ -182,8 +182,8 @@ func (k *clock) committed(date entry.Time, hasSigned bool) {
 func (d *dater) checkDate(date entry.Time, inherited bool, leader string) error {
 	k := d.clock
 	offset := k.latestFair()
-	if inherited {
-		offset = max(offset, k.lastAgreed)
+	if inherited && date > offset.Add(k.reading.Elapsed) {
+		offset = max(offset, k.lastAgreed, min(k.startedBy, d.secondClock(leader)))
 	}
 	if date <= d.log.Time() || date <= offset.Add(k.reading.Elapsed+d.timing.MaxAhead) {
 		return nil
@@ -201,15 +201,40 @@ func (d *dater) checkDate(date entry.Time, inherited bool, leader string) error 
 // secondHolder tells whether a voter of another member than the leader's says that its log has reached a date, or needs not say so. The
 // wait alone proves nothing, since a dishonest node can keep the others from electing anyone. In a set that bears such a
 // node, every majority has two holders of a saved entry.
-func (d *dater) secondHolder(date entry.Time, leaderName string) bool {
+func (d *dater) secondHolder(date entry.Time, leader string) bool {
+	holds := func(name string) bool { return d.peers.link(name).logTime >= date }
+	return !d.bearsLiar() || slices.ContainsFunc(d.thirdParties(leader), holds)
+}
+
+// secondClock is the offset of the latest clock of a voter of another member than the leader's. The date of a log stands in for
+// lost clocks only as far as that, since a dishonest leader may have put it ahead, and would then go on from there.
+func (d *dater) secondClock(leader string) (latest entry.Time) {
+	if !d.bearsLiar() {
+		return math.MaxInt64
+	}
+	for _, name := range d.thirdParties(leader) {
+		if d.peers.knowsClock(name) {
+			latest = max(latest, d.peers.link(name).clockOffset)
+		}
+	}
+	return latest
+}
+
+// thirdParties returns the other voters that the leader's member does not own.
+func (d *dater) thirdParties(leaderName string) (names []string) {
 	roster := d.log.Roster()
 	leader, listed := roster.Directory().Node(leaderName)
 	for name := range voters(roster) {
-		if holder, _ := roster.Directory().Node(name); listed && name != d.peers.own && holder.Owner != leader.Owner && d.peers.link(name).logTime >= date {
-			return true
+		if voter, _ := roster.Directory().Node(name); listed && name != d.peers.own && voter.Owner != leader.Owner {
+			names = append(names, name)
 		}
 	}
-	return !roster.ProvesElections() || !slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
+	return names
+}
+
+func (d *dater) bearsLiar() bool {
+	roster := d.log.Roster()
+	return roster.ProvesElections() && slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
 }
 
 // ClockHealth is what an operator should know of the clocks. Each field is 0 if all is well.
