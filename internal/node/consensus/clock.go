@@ -66,8 +66,9 @@ func (k *clock) offsetOf(wall entry.Time) entry.Time { return wall.Add(-k.readin
 // highestTerm is the last term that a node enters on another's word: the number of milliseconds since 1970. So terms rise
 // by at most 1,000 a second, and no dishonest node can use them up. No honest term comes near, whatever the clocks say.
 // A node that passed the others' ceiling would be ignored for good, so their clocks count only as far as a majority's do.
+// The date of the log does not count, since a leader can make that differ between nodes.
 func (k *clock) highestTerm() uint64 {
-	return uint64(max(k.reading.Wall, k.earlyMedian.Add(k.reading.Elapsed), k.ledgerTime(), 1<<32))
+	return uint64(max(k.reading.Wall, k.earlyMedian.Add(k.reading.Elapsed), 1<<32))
 }
 
 func (c *Core) jitter(limit time.Duration) time.Duration {

@@ -147,6 +147,10 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	c.clock.advance(now)
 	c.peers.link(from).up = true
 	if m.Term > max(c.term, c.clock.highestTerm()) {
+		if m.Kind == KindPing || m.Kind == KindPong { // the others' clocks may show that its own is slow
+			c.peers.heardClock(from, m)
+			c.dater.compareClocks(c.leading != nil)
+		}
 		return
 	}
 	if m.Traits.has(Foraged) && m.Kind == KindAppend {
