@@ -11,7 +11,7 @@ func (c *Core) acknowledge() {
 	f.toil.end(&c.clock, c.timing.Heartbeat)
 	signed := c.signCheckpoints(f.leaderCommit)
 	// The leader's window follows this number, so holding it back is what slows the stream.
-	if stored := max(min(c.match(), c.disk.size), f.aside.end()); stored != f.stored && !c.log.Congested() {
+	if stored := max(min(c.match(), c.disk.size), f.aside.end()); stored != f.stored && !c.slowsStream() {
 		f.stored, f.ackOwed = stored, true
 	}
 	if !f.ackOwed && len(signed) == 0 {
@@ -48,4 +48,11 @@ func (c *Core) acknowledge() {
 	if !f.lost {
 		c.send(f.leader, m)
 	}
+}
+
+// slowsStream tells whether the store needs time. That would not help with a tail that the leader has inherited: no
+// snapshot holds it, and it can commit only once the leader's first root entry has come.
+func (c *Core) slowsStream() bool {
+	inherits := c.log.Term() < c.term && c.match() >= c.following.leaderCommit
+	return c.log.Congested() && (!inherits || !c.log.Overfull())
 }

@@ -13,14 +13,16 @@ import (
 //   - Those that would replace a root entry. This node may have signed that, so it gives it up only for a log that ends in
 //     a later term, or that is certified at least as far in the same term. It swaps them in one step. Otherwise a false
 //     leader could strip saved writes from every log, and two crashes could leave nobody who can be elected.
-//   - Those that are dated too late, but that the leader says are committed. A certificate must bear that out.
+//   - Those that are dated too late or find the tail full, but that the leader says are committed. A certificate must bear that out.
 //
-// They wait in memory, and are acknowledged as received, so that the stream goes on.
-
-// maxAsideBytes is four times the uncommitted log of a leader. A node that would need more fetches a snapshot.
-const maxAsideBytes = 64 << 20
+// They wait in memory, and are acknowledged as received, so that the stream goes on. A node that has no room for them fetches a snapshot.
 
 var errNotCertified = errors.New("the certificate that came with it is not for these entries")
+
+// yieldsToCertificate tells whether admit would have taken the unit, had it been certified.
+func yieldsToCertificate(refusal Refusal, why error) bool {
+	return refusal == RefusedDate || errors.Is(why, errTailFull)
+}
 
 // aside is the entries that wait.
 type aside struct {
@@ -77,7 +79,7 @@ func (c *Core) putAside(unit Unit, relayed bool) bool {
 		return false
 	}
 	f.aside.add(unit)
-	if f.aside.relayed = f.aside.relayed || relayed; f.aside.bytes > maxAsideBytes {
+	if f.aside.relayed = f.aside.relayed || relayed; f.aside.bytes > c.limits.AsideBytes {
 		f.aside, f.tooMuchAside = nil, true
 	}
 	return f.aside != nil
@@ -93,7 +95,7 @@ func (c *Core) settleAside(m *Message) bool {
 			break
 		}
 		position, refusal, err := c.swapTail(a.from, ripe, certificate)
-		if refusal == RefusedDate && position < f.leaderCommit {
+		if yieldsToCertificate(refusal, err) && position < f.leaderCommit {
 			a.needsCertificate = true
 			break
 		}

@@ -167,7 +167,8 @@ func (c *Core) commitTo(p *checkpoint, certificate *entry.Certificate) {
 
 	t := &c.tail
 	covered := t.checkpoints[:t.through(p.Size)]
-	t.checkpoints, t.committed = t.checkpoints[len(covered):], p.bytes
+	t.discount(covered)
+	t.checkpoints = t.checkpoints[len(covered):]
 	for _, q := range covered {
 		if !c.standing.confirmed && slices.Contains(q.root.Nonces, c.config.Nonce) {
 			c.confirmByOthers()

@@ -135,6 +135,10 @@ func (c *Core) finishTransition() {
 		l.waiting = "a node of the new set to take the lead"
 		return
 	}
+	if c.tailFull() {
+		l.waiting = "the entries that the leader has inherited to commit"
+		return
+	}
 	path, err := merkle.ProveInclusion(c.log, roster.ChangedAt, c.certificate.Size)
 	if err != nil {
 		l.waiting = fmt.Sprintf("the leader to repair its tree: %v", err)

@@ -51,6 +51,8 @@ type Limits struct {
 	WindowBytes int
 	// UncommittedBytes bounds the leader's log past the commit point: 16 MiB.
 	UncommittedBytes uint64
+	// AsideBytes bounds the entries that a follower holds aside: 64 MiB. Three quarters of it bound any log past its commit point.
+	AsideBytes int
 	// SnapshotLag is how many entries a node must lack to prefer a snapshot: about a million. They
 	// must also be an eighth of the ledger.
 	SnapshotLag uint64
@@ -66,6 +68,7 @@ func (l Limits) withDefaults() Limits {
 		MessageBytes:     cmp.Or(l.MessageBytes, 512<<10),
 		WindowBytes:      cmp.Or(l.WindowBytes, 8<<20),
 		UncommittedBytes: cmp.Or(l.UncommittedBytes, 16<<20),
+		AsideBytes:       cmp.Or(l.AsideBytes, 64<<20),
 		SnapshotLag:      cmp.Or(l.SnapshotLag, 1<<20),
 		SurgeRate:        cmp.Or(l.SurgeRate, 5<<20),
 		ShowWork:         cmp.Or(l.ShowWork, 96),

@@ -128,9 +128,10 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.disk.size, c.catchUp.byLog = log.Size(), config.FromSnapshot
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {
+		c.countUnrooted(end.Size)
 		c.tail.add(end, c.clock.now)
 	}
-	c.countUnrooted()
+	c.countUnrooted(log.Size())
 	if term := max(log.Term(), config.Lost.Term); term > c.term { // a snapshot can be newer than the vote
 		c.enterTerm(term)
 	}

@@ -18,7 +18,7 @@ func (c *Core) facts() *placement.Facts {
 		AwaitsElection: c.log.AwaitsElection() && c.committedRoster.ProvesElections(),
 		Stopping:       c.election.stopping, Asked: l.asked, Record: c.record,
 
-		CommitWait: c.commitWait(), Commit: c.commit, CommittedAt: c.committedAt, Uncommitted: c.tail.appended - c.tail.committed,
+		CommitWait: c.commitWait(), Commit: c.commit, CommittedAt: c.committedAt, Uncommitted: c.tail.bytes(),
 
 		Whole: c.log.Whole(), BatchWait: c.batchWait(), LoadOverdue: c.loadWait() > 0, SyncTrails: c.disk.trails(now),
 		CongestedFor: now - l.relievedAt, ShortOfTime: c.shortOfTime(),

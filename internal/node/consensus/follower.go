@@ -20,6 +20,7 @@ type following struct {
 	leaderCommit uint64 // as it claims; only a certificate proves it
 	aside        *aside // nil unless entries wait there
 	tooMuchAside bool
+	foundFull    bool // it has logged that its tail is full
 	dispute      dispute
 	electedOn    *entry.Certificate // from an election entry that has just been appended
 	leaderLacks  bool

@@ -77,7 +77,7 @@ func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
-	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.dater.leap.wait > 0 || c.dater.awaitsMembers() {
+	if c.tail.bytes() > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.dater.leap.wait > 0 || c.dater.awaitsMembers() {
 		return ErrBusy
 	}
 	return nil

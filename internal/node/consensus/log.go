@@ -71,7 +71,7 @@ type checkpoint struct {
 	entry.Checkpoint
 	root   *entry.Root
 	roster *governance.Roster // names the sets that must sign, whatever has been appended since
-	bytes  uint64             // tail.appended as of this entry
+	bytes  uint64             // since the root entry before
 	at     time.Duration      // when it was appended here
 	own    *sig.Signature
 	tally  []tallied
@@ -81,10 +81,16 @@ type checkpoint struct {
 type tail struct {
 	checkpoints []*checkpoint // by ascending size
 	considered  uint64        // checkpoints through this size have been signed, or never will be
-	// Running totals of bytes, whose difference bounds the uncommitted log.
-	appended, committed uint64
-	unrooted            uint64 // bytes past the last root entry
+
+	appended         uint64 // the bytes that this start has appended in all
+	rooted, unrooted uint64 // its bytes through the last root entry, and past that
 }
+
+func (t *tail) bytes() uint64 { return t.rooted + t.unrooted }
+
+// tailFull tells whether the log may grow only by the unit that begins a term, which can commit all before it. The next leader
+// may need a voter that must hold this whole tail aside. Every node counts alike, so none refuses what another has taken.
+func (c *Core) tailFull() bool { return c.tail.bytes() > uint64(c.limits.AsideBytes/4*3) }
 
 func (end RootEnd) checkpoint() *checkpoint {
 	return &checkpoint{
@@ -93,10 +99,18 @@ func (end RootEnd) checkpoint() *checkpoint {
 	}
 }
 
+// add takes the root entry that ends the unrooted bytes.
 func (t *tail) add(end RootEnd, now time.Duration) {
 	p := end.checkpoint()
-	p.bytes, p.at = t.appended, now
-	t.checkpoints = append(t.checkpoints, p)
+	p.bytes, p.at = t.unrooted, now
+	t.checkpoints, t.rooted, t.unrooted = append(t.checkpoints, p), t.bytes(), 0
+}
+
+// discount is for checkpoints that leave the tail.
+func (t *tail) discount(leaving []*checkpoint) {
+	for _, p := range leaving {
+		t.rooted -= p.bytes
+	}
 }
 
 // through returns how many checkpoints have at most the given size.
@@ -123,7 +137,6 @@ func (c *Core) Appended(unit Parts) {
 		c.leading.requests++
 	}
 	if unit.Root != nil {
-		c.tail.unrooted = 0
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
 		c.takeEarly(c.tail.checkpoints[len(c.tail.checkpoints)-1])
 	}
@@ -144,14 +157,15 @@ func (c *Core) truncate(size uint64) {
 	}
 	c.eventf("dropping uncommitted entries %d to %d in term %d", size, c.log.Size()-1, c.term)
 	c.log.Truncate(size)
+	c.tail.discount(c.tail.checkpoints[c.tail.through(size):])
 	c.tail.checkpoints = slices.Delete(c.tail.checkpoints, c.tail.through(size), len(c.tail.checkpoints))
 	c.tail.considered = min(c.tail.considered, size)
 	c.disk.truncated(size)
-	c.countUnrooted()
+	c.countUnrooted(size)
 }
 
-func (c *Core) countUnrooted() {
-	entries, _ := c.log.Recent(c.sealedSize(), c.log.Size(), math.MaxInt) // what is uncommitted is in memory
+func (c *Core) countUnrooted(end uint64) {
+	entries, _ := c.log.Recent(c.sealedSize(), end, math.MaxInt) // what is uncommitted is in memory
 	c.tail.unrooted = uint64(sizeOf(entries))
 }
 

@@ -28,7 +28,7 @@ func (c *Core) seal() {
 		l.seen, l.grewAt = size, c.clock.now
 	}
 	switch interval := c.rootInterval(); {
-	case !wanted:
+	case !wanted || c.tailFull():
 	case c.commit == l.sealed || c.roundIsOver(interval):
 		c.appendRoot(nil)
 	case l.shown <= l.sealed && c.log.Size()-l.sealed+signatureWork*l.requests >= c.limits.ShowWork && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:

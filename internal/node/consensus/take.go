@@ -7,6 +7,8 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
+var errTailFull = errors.New("far more is uncommitted than an honest leader leaves")
+
 // holdsPrefix tells whether this node has all that comes before the message's entries.
 func (c *Core) holdsPrefix(m *Message) bool {
 	f := c.following
@@ -85,7 +87,7 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 	}
 	if position == c.log.Size() {
 		refusal, err := c.admit(unit, relayed, false)
-		if refusal == RefusedDate && position < f.leaderCommit {
+		if yieldsToCertificate(refusal, err) && position < f.leaderCommit {
 			f.aside = &aside{from: position, needsCertificate: true, level: position + 1}
 			return c.putAside(unit, relayed)
 		} else if err != nil {
@@ -116,9 +118,12 @@ func (f *following) forget(size uint64) { f.matched, f.sure = min(f.matched, siz
 
 // admit checks a unit, and appends it. What a follower lets into its log, the next winner adopts. One bad entry
 // there would halt the ledger for good, and one far-off date would expire every request.
-func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
+func (c *Core) admit(unit Unit, relayed, certified bool) (Refusal, error) {
 	f, parts, position := c.following, unit.Parts(), c.log.Size()
-	if !anyDate {
+	if !certified {
+		if beginsTerm := parts.Root != nil && parts.Root.Term > c.log.Term(); c.tailFull() && !beginsTerm {
+			return NotRefused, errTailFull
+		}
 		inherited := !relayed && c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
 		if err := c.dater.checkDate(parts.Time, inherited, f.leader); err != nil {
 			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
@@ -165,6 +170,11 @@ func (c *Core) refuse(position uint64, relayed bool, refusal Refusal, why error)
 		f.matched, f.direct = f.sure, true
 	case relayed:
 		f.direct = true
+	case errors.Is(why, errTailFull): // the leader may have inherited that, and a certificate makes room
+		if !f.foundFull {
+			f.foundFull = true
+			c.eventf("not yet taking entry %d from leader %s: %v", position, f.leader, why)
+		}
 	default:
 		if f.refusal != refusal {
 			f.refusal = refusal

@@ -275,6 +275,36 @@ func TestAFollowerThatNoCertificateReachesAsksForASnapshot(t *testing.T) {
 	}
 }
 
+// A dishonest leader can leave its heir more changes than fit the backlog. The store cannot take them before they commit.
+func TestAnOverfullFollowerLetsAnInheritedTailCome(t *testing.T) {
+	a, now := newAuthor(t, ledger.Options{Inline: true}), Now{Wall: today}
+	follower := newReplica(t, a.people, "n2", ledger.Options{Inline: true})
+	follower.log.maxBacklog = 1
+	a.write("first", true)
+	a.seal()
+	a.send(follower, 1, nil)
+	storedIn := func(term uint64) (stored uint64) {
+		follower.Step(now, "n1", &Message{Kind: consensus.KindAppend, Term: term, Size: a.Size(), Tree: follower.log.Root()})
+		for {
+			effects := follower.Ready(now)
+			for _, e := range effects.Send {
+				stored = max(stored, e.Message.Stored)
+			}
+			if effects.Sync == nil {
+				return stored
+			}
+			must(0, follower.log.ledger.Write(effects.Sync))
+			follower.Synced(now, effects.Sync.Sequence)
+		}
+	}
+	if storedIn(1) == a.Size() {
+		t.Error("it does not slow a leader that could commit")
+	}
+	if stored := storedIn(2); stored != a.Size() {
+		t.Errorf("it tells the next leader of %d entries, not %d", stored, a.Size())
+	}
+}
+
 // Each of these bills could have a row of 15 KB.
 func TestNoMessageOfHistoryRewritesVeryManyBills(t *testing.T) {
 	a := newAuthor(t, ledger.Options{Inline: true})
