@@ -10,7 +10,7 @@
 entries that a majority has certified, and that are dated moments before it.
 
 **Fix.** A start already let the date of its log stand in for better clocks. That now holds also for the certified entries on which it catches up, until it first signs. The node is then where it would be had it started with that log.
-A leader cannot restart its followers, so it cannot use this to walk ledger time ahead.
+We thought that a leader could not use this to walk ledger time ahead, but [it could](core6-liar-ratchets-time.md).
 
 **Test.** `TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime` demands a commit within 2 s.
 
