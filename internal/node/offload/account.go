@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -27,6 +29,9 @@ type accounts struct {
 	known   bool
 	own     string
 	sharers map[string]bool
+
+	saving  sync.Mutex
+	unsaved atomic.Bool // the sharers have changed since they were saved
 }
 
 // digestOf differs for each node, so that none can claim another's key by repeating its digest.
@@ -41,8 +46,13 @@ func digestOf(node, account string) []byte {
 // findAccount looks up the node's access key, which may change while it runs. While there is none, the last one stands.
 func (k *Keeper) findAccount(ctx context.Context) error {
 	own, err := k.Store.Account(ctx)
+	var saved map[string]bool
+	if own != "" && k.Account().Digest == nil {
+		saved = k.loadSharers(own)
+	}
 	k.accounts.mutex.Lock()
 	defer k.accounts.mutex.Unlock()
+	maps.Copy(k.accounts.sharers, saved)
 	if k.accounts.known = true; own != "" {
 		k.accounts.own = own
 	}
@@ -61,16 +71,53 @@ func (k *Keeper) Account() AccountClaim {
 
 // CompareAccount notes whether another node has this one's access key. If it cannot tell yet, the other's copy must not count.
 func (k *Keeper) CompareAccount(node string, claim AccountClaim) (compared bool) {
+	defer k.saveSharers()
 	a := &k.accounts
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if claim.Pending || !a.known {
 		return false
 	}
-	if delete(a.sharers, node); a.own != "" && bytes.Equal(claim.Digest, digestOf(node, a.own)) {
+	shares := a.own != "" && bytes.Equal(claim.Digest, digestOf(node, a.own))
+	if shares != a.sharers[node] {
+		a.unsaved.Store(true)
+	}
+	if delete(a.sharers, node); shares {
 		a.sharers[node] = true
 	}
 	return true
+}
+
+// saveSharers stores any change, since a sharer that is down at the next start cannot be asked again.
+func (k *Keeper) saveSharers() {
+	a := &k.accounts
+	a.saving.Lock()
+	defer a.saving.Unlock()
+	if !a.unsaved.Swap(false) {
+		return
+	}
+	note := k.Account().Digest
+	for _, name := range a.claimants() {
+		note = entry.AppendBytes(note, name)
+	}
+	if err := k.Ledger.SaveSharers(note); err != nil {
+		a.unsaved.Store(true)
+		k.Log.Warn("the node cannot note who shares its bucket's access key, and will try again", "cause", err)
+	}
+}
+
+// loadSharers returns the nodes that were saved, unless this one had another account then.
+func (k *Keeper) loadSharers(own string) map[string]bool {
+	note, err := k.Ledger.Sharers()
+	if err != nil {
+		k.Log.Warn("the node cannot read who shared its bucket's access key, and must ask the others again", "cause", err)
+	}
+	names, sameAccount := bytes.CutPrefix(note, digestOf(k.Name, own))
+	sharers := map[string]bool{}
+	for r := entry.NewReader(names); sameAccount && r.Len() > 0 && r.Err() == nil; {
+		sharers[string(r.Bytes(math.MaxInt16))] = true
+	}
+	return sharers
 }
 
 func (a *accounts) claimants() []string {

@@ -4,6 +4,9 @@ import (
 	"math"
 	"testing"
 
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
 	"tidewater.example/tidewater/internal/node/ledger"
 )
@@ -33,5 +36,32 @@ func TestOneMembersClaimToAKeyIsNotCorroborated(t *testing.T) {
 	listed := nodes("a1 a2 b1 c1")
 	if corroborated([]string{"a1", "a2"}, listed) != nil || corroborated([]string{"a1", "b1"}, listed) == nil {
 		t.Error("it must take the nodes of two members, and no more")
+	}
+}
+
+func TestARestartKeepsWhoSharesTheKeyUntilEitherKeyChanges(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	r.stop()
+	r.Listed = func() []governance.Peer { return nodes("a0 a1 b1 c1") }
+	restart := func(key string) *Keeper {
+		t.Setenv("AWS_ACCESS_KEY_ID", key)
+		client, err := bucket.Open(r.bucket.Settings(), entry.ID{})
+		must(t, err)
+		k := New(r.Config)
+		k.Store = &Store{Bucket: client}
+		must(t, k.findAccount(t.Context()))
+		return k
+	}
+	k := restart("shared")
+	k.CompareAccount("a0", AccountClaim{Digest: digestOf("a0", k.accounts.own)})
+	if restart("shared").relies() {
+		t.Error("it has forgotten the node with its key")
+	}
+	if !restart("its own").relies() {
+		t.Error("it still yields, though it has a new key")
+	}
+	restart("shared").CompareAccount("a0", AccountClaim{Digest: digestOf("a0", "other")})
+	if !restart("shared").relies() {
+		t.Error("it still yields, though the other has a new key")
 	}
 }
