@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
@@ -20,6 +21,9 @@ func (s Settings) credentials() *credentials.Credentials {
 	}
 	return credentials.NewChainCredentials(sources)
 }
+
+// commentedValue is a line whose value a comment follows. The parser would see none after a tab, and would keep a ; that precedes a #.
+var commentedValue = regexp.MustCompile(`(?m)^([^=:\n]*[=:][ \t]*\S.*?)[ \t]+[#;].*$`)
 
 // keysInFile reads plain keys from the file of credentials, since the library's reader cuts a secret short at any # or ;.
 // That reader still serves the profiles that have no plain keys.
@@ -44,7 +48,8 @@ func (keysInFile) Retrieve() (credentials.Value, error) {
 	if err != nil {
 		return credentials.Value{}, err
 	}
-	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, InsensitiveKeys: true, IgnoreContinuation: true}, text)
+	text = commentedValue.ReplaceAll(text, []byte("$1"))
+	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, InsensitiveKeys: true, IgnoreContinuation: true}, text)
 	if err != nil { // It would quote the line, which may hold the secret.
 		return credentials.Value{}, errors.New(path + " has a line that is neither [PROFILE] nor NAME = VALUE")
 	}

@@ -23,7 +23,8 @@ func TestASecretComesWholeFromItsFile(t *testing.T) {
 	for line, want := range map[string]string{
 		"aws_secret_access_key = a#b;c": "a#b;c", "aws_secret_access_key = #a": "#a", "aws_secret_access_key = a # the old one": "a",
 		`aws_secret_access_key = "a;b"`: "a;b", `aws_secret_access_key = a\`: `a\`, "AWS_SECRET_ACCESS_KEY=a": "a",
-		"aws_secret_access_key = a   ; the old one": "a",
+		"aws_secret_access_key = a   ; the old one": "a", "aws_secret_access_key = a\t# key": "a", "aws_secret_access_key = a ; old # key": "a",
+		"aws_secret_access_key = \"a#b\"\t; key": "a#b", "aws_secret_access_key: a=\t# key": "a=",
 	} {
 		if err := os.WriteFile(path, []byte("\ufeff[default]\r\naws_access_key_id = key\r\n"+line+"\r\n"), 0o600); err != nil {
 			t.Fatal(err)
