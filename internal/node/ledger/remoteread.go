@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
@@ -16,6 +17,8 @@ const (
 	remoteAheadBytes  = 256 << 10
 	remoteStreamBytes = 1 << 20
 	remoteSweepBytes  = 2 << 20
+	// On a narrow line a read grows only to what should take remoteAheadTime, since a caller waits for all of it.
+	remoteAheadTime = time.Second
 	// remoteCached is how many pages, and how many pieces of records, stay in memory.
 	remoteCached = 32
 )
@@ -77,6 +80,13 @@ type remotePiece struct {
 	of     *remotePack
 	offset int64
 	data   []byte
+	took   time.Duration
+}
+
+// nextLength returns how much to ask for when reading on from the piece.
+func (p remotePiece) nextLength() int {
+	inTime := time.Duration(len(p.data)) * remoteAheadTime / max(p.took, remoteAheadTime/2)
+	return min(int(inTime), remoteStreamBytes)
 }
 
 // remoteReader reads one pack in the bucket, and checks all that it returns against the tree.
@@ -146,9 +156,10 @@ func (r remoteBytes) readAhead(length int, offset int64) ([]byte, error) {
 	if last, goesOn := r.pieces.find(func(p remotePiece) bool {
 		return p.of == r.pack && p.offset < offset && offset <= p.offset+int64(len(p.data))
 	}); goesOn {
-		length, begun = max(length, min(2*len(last.data), remoteStreamBytes)), last.data[offset-last.offset:]
+		length, begun = max(length, last.nextLength()), last.data[offset-last.offset:]
 	}
 	data := make([]byte, min(int64(max(length, len(begun)+r.ahead)), r.pack.Size-offset))
+	began := time.Now()
 	if had := copy(data, begun); had < len(data) {
 		if _, err := r.fetch(data[had:], offset+int64(had)); err != nil {
 			return nil, err
@@ -157,7 +168,7 @@ func (r remoteBytes) readAhead(length int, offset int64) ([]byte, error) {
 	if r.pace != nil {
 		r.pieces.clear()
 	}
-	r.pieces.add(remotePiece{r.pack, offset, data})
+	r.pieces.add(remotePiece{r.pack, offset, data, time.Since(began)})
 	return data, nil
 }
 
