@@ -156,6 +156,17 @@ func TestAFirstWriteWaitsForFewSignatures(t *testing.T) {
 	}
 }
 
+func TestStatusBlamesNoVoterForASlowKey(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakesOf(t, 12)
+		d := &device{Signer: f.Member(f.member).Writer.Std(), turn: make(chan struct{}, 1)}
+		d.takes.Store(int64(900 * time.Millisecond))
+		_, err := f.open("", client.Options{WriterKey: d}).Status(t.Context())
+		wantCannotSign(t, err, client.NotNow, "has not answered in time")
+		time.Sleep(time.Minute) // for the last signatures
+	})
+}
+
 func TestTradeDoesNotWaitForTheGovernanceKey(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)

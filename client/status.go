@@ -51,6 +51,8 @@ type NodeStatus struct {
 	// Signs is true of a voter that could sign a write now. Only Client.Status sets it, and Obstacle.
 	Signs    bool   `json:"signs"`
 	Obstacle string `json:"obstacle,omitempty"` // what the leader has against a node that reports nothing wrong itself
+
+	unasked error // the failure of the client's own key, if that is why the node is not up
 }
 
 // Status is the network as the client finds it.
@@ -68,7 +70,7 @@ type Status struct {
 }
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of
-// the answer, not an error.
+// the answer, not an error. It fails if it finds no majority, and the client's own key may be the cause.
 func (c *Client) Status(ctx context.Context) (*Status, error) { return c.status(ctx, false) }
 
 // status gives every node all of patientLimit if it is patient. It asks again if it has learnt of a newer directory
@@ -86,6 +88,9 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 		})
 		if current || surveys == maxSurveys || ctx.Err() != nil {
 			status.countSigners()
+			if i := slices.IndexFunc(status.Nodes, func(n NodeStatus) bool { return n.unasked != nil }); i >= 0 && status.Margin < 0 {
+				return nil, errCannotSign(status.Nodes[i].unasked)
+			}
 			status.judgeProtection(c.verifier.Trust().Lineage())
 			return status, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport/hedge"
+	"tidewater.example/tidewater/sig"
 )
 
 // askAccount is one way to get a node's account.
@@ -37,6 +38,8 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer, ask askAccou
 		node.Up, node.Keep = true, closed.failure.Reason
 	case detail == protocol.DetailStandingBy:
 		node.Trouble, node.Unheard = closed.failure.Reason, true
+	case errors.Is(err, sig.ErrCannotSign):
+		node.Trouble, node.Unheard, node.unasked = err.Error(), true, err
 	default:
 		node.Trouble, node.Mending = err.Error(), detail == protocol.DetailMending
 		_, spoke := errors.AsType[*protocol.Failure](err)

@@ -390,6 +390,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [Two votes on a hung governance HSM held up a gateway's trade](client/sdk5-hung-governance-hsm-stalls-trade.md)
 - [A space after the PIN in its file cost one of the token's tries](client/space-after-pin-costs-a-try.md)
 - [A client whose nodes had all retired named no remedy](client/stranded-client-not-told-of-seeds.md)
+- [With a very slow HSM, `status` said that a sound network had lost its majority](client/dev6-slow-hsm-status-says-majority-down.md)
 
 ## Trade
 

@@ -26,7 +26,7 @@ func TestEveryEventThroughSDK(t *testing.T) {
 	saved("advise credit bank1/C")(bank.Advise(ctx, credit))
 	saved("propose to amend credit bank1/C" + terms + "9999-12-31T23:59:59.999Z")(issuer.Amend(ctx, credit, client.Terms{File: file}))
 	saved("accept the pending amendment or cancellation of credit bank1/C")(seller.AcceptAmendment(ctx, credit, client.AtVersion(3)))
-	saved("confirm credit bank1/C")(bank.Confirm(ctx, credit))
+	saved("confirm credit bank1/C")(bank.Confirm(ctx, credit, client.AtVersion(4)))
 	saved("propose to cancel credit bank1/C")(issuer.CancelCredit(ctx, credit))
 	saved("reject the pending amendment or cancellation of credit bank1/C")(bank.RejectAmendment(ctx, credit))
 	saved("issue bill shipper1/B to shipper1: to order, blank")(carrier.IssueBill(ctx, client.NewBill{File: file, Number: "b", Blank: true, Holder: party("shipper1")}))

@@ -81,7 +81,7 @@ test("the events of a trade", () => {
   play("shipper2", `credit accept ${credit}`, /^credit accept$/);
   play("bank1", `credit cancel ${credit}`, /^credit cancel$/);
   play("shipper2", `credit reject ${credit}`, /^credit reject$/);
-  play("bank4", `credit confirm ${credit}`, /^credit confirm$/);
+  play("bank4", `credit confirm ${credit} --version 6`, /^credit confirm$/);
   play("insurer1", `credit note ${credit} --file cover.txt`, /^credit note$/);
 
   play(
@@ -167,7 +167,7 @@ test("both verifiers follow a dossier through every event of a bill", () => {
     bank3 bill offer ${bill} --to bank4
     bank3 bill retract ${bill}
     bank3 bill offer ${bill} --to bank4
-    bank4 bill take ${bill}
+    bank4 bill take ${bill} --version 12
     bank4 bill offer ${bill} --to bank5 --against-payment --endorse
     bank5 bill take ${bill}
     bank5 bill unwind ${bill}
