@@ -59,7 +59,12 @@ Elections, replication, changes of the voters and ledger time.
 - [Writes waited 5 s after an outage of two days](consensus/lead4-long-outage-delays-writes.md)
 - [A transition on the enlistments of wiped joiners halts the ledger (open)](consensus/lead4-old-enlistments-halt-ledger.md)
 - [Members that all reach one follower do not stop a leap (open in even sets)](consensus/members-at-one-node-hold-no-time.md)
-- [One slow voter in a bare majority of an odd set backdated writes (partly open)](consensus/slow-voter-backdates-odd-set.md)
+- [One slow voter in a bare majority of an odd set backdates writes (open)](consensus/slow-voter-backdates-odd-set.md)
+- [A dishonest leader halted an even set with a long uncommitted tail](consensus/core6-liar-long-tail-halts.md)
+- [A dishonest leader left more uncommitted changes than a needed voter would take](consensus/core6-liar-overfills-voters.md)
+- [A dishonest leader moved ledger time ahead without limit, once an honest voter had restarted](consensus/core6-liar-ratchets-time.md)
+- [A dishonest leader put half of the voters in a term that the others ignored](consensus/core6-liar-splits-terms.md)
+- [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)
 
 ## Links
 

@@ -46,7 +46,7 @@ func TestEveryEventThroughSDK(t *testing.T) {
 	saved("accept the surrender of bill shipper1/B by bank1")(carrier.AcceptSurrender(ctx, bill))
 	saved("add a note to bill shipper1/B")(issuer.NoteBill(ctx, bill, file))
 	saved("propose to amend credit bank1/C" + terms + "1970-01-01T00:00:00.001Z")(issuer.Amend(ctx, credit, client.Terms{File: file, Expiry: 1}))
-	saved("accept the pending amendment or cancellation of credit bank1/C")(seller.AcceptAmendment(ctx, credit))
+	saved("accept the pending amendment or cancellation of credit bank1/C")(seller.AcceptAmendment(ctx, credit, client.AtVersion(8)))
 	saved("accept the pending amendment or cancellation of credit bank1/C")(bank.AcceptAmendment(ctx, credit))
 	saved("close credit bank1/C")(issuer.CloseCredit(ctx, credit))
 	saved("add a note to credit bank1/C")(seller.NoteCredit(ctx, credit, file))

@@ -71,9 +71,8 @@ func (d *dater) compareClocks(leads bool) {
 		if offsets := d.peers.knownOffsets(&set); len(offsets) > 0 {
 			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
 			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept, nor outweigh
-			// half of an even set, which is no minority either. Members count only if they are as many as a majority of the set,
-			// since a member's voter and clients may share one wrong clock.
-			borneOut := max(k.check.steady, d.reachedByMembers(set.Majority()))
+			// half of an even set, which is no minority either.
+			borneOut := k.check.steady
 			if half := (len(set.Voters) + 1) / 2; half <= len(offsets) && len(offsets) < len(set.Voters) {
 				borneOut = max(borneOut, offsets[len(offsets)-half])
 			}
@@ -118,7 +117,7 @@ func (d *dater) watchLeap(leads bool) {
 	}
 	months := float64(undated) / float64(month)
 	wait := min(d.timing.JumpWait, max(hearMembersFor, time.Duration(leapWaitForAMonth*months*months)*time.Second))
-	if undated <= longestBorneOut && between(d.reachedByMembers(2), d.clock.earlyMedian) <= clockSlack {
+	if undated <= longestBorneOut && between(d.reachedByMembers(), d.clock.earlyMedian) <= clockSlack {
 		wait = min(wait, hearMembersFor)
 	}
 	l.wait = max(0, wait-d.clock.since(l.seenAt))

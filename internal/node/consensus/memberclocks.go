@@ -10,7 +10,7 @@ import (
 )
 
 // A member need reach only its own node, so the nodes pass on what they hear of the members' clocks. Those clocks are weighed
-// in two ways. To hold ledger time back, the later of two counts. To bear the voters' clocks out, the earlier does.
+// in two ways. To hold ledger time back, the later of two counts. To shorten the wait after an outage, the earlier does.
 
 const (
 	// membersKeptFor is how long another node's word of the members' time counts. It outlasts that node's restart.
@@ -67,10 +67,10 @@ func (d *dater) weighMembers() {
 }
 
 // reachedByMembers returns the latest offset that most of the members who have told the time have reached, or 0. They must be at
-// least so many, and two. Each counts once, by its own clock, however many nodes it has spoken to.
-func (d *dater) reachedByMembers(least int) entry.Time {
+// least two. Each counts once, by its own clock, however many nodes it has spoken to.
+func (d *dater) reachedByMembers() entry.Time {
 	heard := len(d.memberOffsets)
-	if needed := max(least, 2, heard/2+1); needed <= heard {
+	if needed := max(2, heard/2+1); needed <= heard {
 		return d.memberOffsets[heard-needed]
 	}
 	return 0

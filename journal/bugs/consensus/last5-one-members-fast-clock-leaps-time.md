@@ -7,7 +7,7 @@
 **Cause.** Of two members' clocks the later is their median. That was safe while it could only hold time back, and the fix let it move time ahead.
 
 **Fix.** We undid that half of the fix, since a leap is worse than the lag that it cured. So `slow-voter-backdates-odd-set` was open with members too.
-[A later fix](slow-voter-backdates-odd-set.md) counts each member's own clock instead.
+[A later attempt](slow-voter-backdates-odd-set.md) counted each member's own clock, and was undone too.
 
 **Test.** `TestOneMembersFastVoterAndClientMoveNoLedgerTime`, which failed before.
 
