@@ -50,9 +50,6 @@ func (r *reader) readAll(origins iter.Seq[origin]) (iter.Seq[*Item], error) {
 	}
 	holdBackChanging(items, seen)
 	opened := items.opened()
-	for _, item := range opened {
-		item.settled = make(chan struct{})
-	}
 	refuseRivals(opened)
 	refuseCopies(opened)
 	return items.all, nil

@@ -41,12 +41,15 @@ func (s *shelf) opened() (items []*Item) {
 
 // all yields a copy of each item, so that the shelf keeps no outcome alive.
 func (s *shelf) all(yield func(*Item) bool) {
+	standIns := map[*Item]*Item{} // for the whole items of this pass; each has only its copy's channel
 	for index, packed := range s.packed {
 		var item *Item
 		if packed != nil {
 			item = unpack(packed)
 		} else {
 			item = new(*s.whole[index])
+			item.settled, item.repeats = make(chan struct{}), standIns[item.repeats]
+			standIns[s.whole[index]] = &Item{settled: item.settled}
 		}
 		if !yield(item) {
 			return

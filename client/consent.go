@@ -22,7 +22,8 @@ var consentsTo = map[entry.Op][]entry.Op{
 const maxUnseenChanges = 16
 
 // checkConsent lets a consent without a version go only if it can mean just one thing: others have stated terms only once since
-// the member's own last change of the document. Otherwise its caller may have read the earlier terms.
+// the member's own last change of the document. Otherwise its caller may have read the earlier terms. An advice or a confirmation
+// does not count as such a change, since it leaves a pending amendment unanswered.
 func (s actionSaver) checkConsent(ctx context.Context, a *Action, e *trade.Event, h *trade.History) error {
 	if a.HasVersion || consentsTo[e.Op] == nil {
 		return nil
@@ -40,7 +41,7 @@ func (s actionSaver) checkConsent(ctx context.Context, a *Action, e *trade.Event
 		past, err := s.timeline.eventAt(ctx, kind, e.Document, mark, false)
 		if err != nil && !isLost(err) {
 			return unread(a, err)
-		} else if err == nil && past.Member == s.profile.Name && past.Details.Op != trade.OpAdvise { // An advice may be another desk's routine.
+		} else if err == nil && past.Member == s.profile.Name && past.Details.Op != trade.OpAdvise && past.Details.Op != trade.OpConfirm {
 			return nil
 		}
 		if slices.Contains(consentsTo[e.Op], past.Details.Op) && (e.Op != trade.OpTake || past.Details.Offer.To.Member == s.actor(e)) {

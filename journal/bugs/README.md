@@ -204,6 +204,9 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A spare pack that root had copied in stopped the node's next start](storage/lead4-root-copied-pack-stops-next-start.md)
 - [Two messages gave one cause for every failure of their kind](storage/messages-that-named-the-wrong-cause.md)
 - [The repeat of an old write waits while no bucket gives its entry](storage/repeat-awaits-dead-buckets.md)
+- [A comment after a tab becomes part of a bucket's secret](storage/sto6-comment-joins-secret.md)
+- [An export gives up when the nodes have narrow lines to their buckets](storage/sto6-export-fails-on-narrow-line.md)
+- [A restart makes a node forget that it shares its access key](storage/sto6-restart-forgets-shared-key.md)
 
 ## Disks
 
@@ -473,6 +476,9 @@ Bills, credits, documents and bulk issue.
 - [Without `--version`, a member consented to terms that had replaced the ones it read](trade/default-consents-to-replaced-terms.md)
 - [A successor could not draw on an inherited credit with a new bill](trade/trade4-inherited-credit-takes-no-bill.md)
 - [A take without a version still consented to a new holder's offer](trade/dev6-take-consents-after-new-holder.md)
+- [A confirmer accepted, without a version, an amendment that had replaced the one it read](trade/dev6-confirmer-accepts-replaced-amendment.md)
+- [A presentation that 0.4.0 has refused is saved under version 5 (open)](trade/dev6-refused-presentation-saved-after-upgrade.md)
+- [A second bulk issue over the same items crashed the program](trade/dev6-second-bulk-pass-panics.md)
 
 ## Governance
 

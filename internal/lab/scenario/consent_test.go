@@ -29,5 +29,11 @@ func TestNoDefaultConsentsToTermsThatHaveReplacedOthers(t *testing.T) {
 		bank2    0 credit accept bank1/C
 		shipper2 2 credit accept bank1/C => name the version
 		shipper2 0 credit show bank1/C => its cancellation, accepted by the confirmer
-		shipper2 0 credit accept bank1/C --version 6`)
+		shipper2 0 credit accept bank1/C --version 6
+		bank1    0 credit issue --file samples/credit.txt --number E --beneficiary shipper2 --confirming bank2 --expiry 2999-04-30
+		bank1    0 credit amend bank1/E --file samples/credit.txt --expiry 2999-05-30
+		bank2    0 credit confirm bank1/E --version 2
+		shipper2 0 credit reject bank1/E
+		bank1    0 credit amend bank1/E --file samples/credit.txt --percent 500
+		bank2    2 credit accept bank1/E => name the version`)
 }
