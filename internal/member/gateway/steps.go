@@ -92,9 +92,11 @@ func stepName(op entry.Op) string { return trade.KindOf(op).String() + "." + ver
 func (c *call) candidates(in *stepsQuery) (actions []client.Action, _ error) {
 	kind, own := stepKinds[in.Kind], c.Client.Profile().Name
 	roster, err := c.Client.Roster(c.ctx, client.Read{})
-	bill := new(client.Bill)
+	bill, credit := new(client.Bill), new(client.Credit)
 	if err == nil && kind == trade.KindBill && in.ID != "" {
 		bill, err = c.Client.Bill(c.ctx, client.Read{}, in.ID)
+	} else if err == nil && kind == trade.KindCredit && in.ID != "" && in.Drawing == "" {
+		credit, err = c.Client.Credit(c.ctx, client.Read{}, in.ID)
 	}
 	if err != nil {
 		return nil, err
@@ -112,6 +114,9 @@ func (c *call) candidates(in *stepsQuery) (actions []client.Action, _ error) {
 				continue
 			}
 			a := plainest(trade.Event{Op: op, Document: in.ID, Drawing: in.Drawing}, trade.Party{Member: member.Name}, &bill.Bill)
+			if op == trade.OpTake || op == trade.OpAcceptAmendment || op == trade.OpConfirm { // as its request would: see client.RuleTermsChanged
+				client.AtVersion(max(bill.Version, credit.Version))(&a)
+			}
 			if member.Name != own {
 				a.For = member.Name
 			}

@@ -12,10 +12,12 @@ So it is if one of those entries is lost, or there are over 16 of them.
 
 **A wrong guess.** At first the client also stopped reading where the bill had changed hands. [That left a way](dev6-take-consents-after-new-holder.md).
 
+The fix also took the button for such a consent out of the console, since the gateway previewed its steps without a version. The console's own test showed that, and the steps now name one.
+
 **Not chosen.** To demand the version always would break every script, also where nothing can be mistaken.
 
 **Where else.** A carrier's `accept` answers a surrender, which only the carrier can end. `paid` follows the holder's own offer. A vote names the hash of its proposal, and a drawing never changes.
 
-**Test.** `TestNoDefaultConsentsToTermsThatHaveReplacedOthers`, which fails on the old code at the take. `TestWholeTradeLeavesNoContentOnNodes` confirms an amended credit, and now names the version.
+**Test.** `TestNoDefaultConsentsToTermsThatHaveReplacedOthers`, which fails on the old code at the take. Four other tests consent to such terms, and now name the version.
 
 **Cost.** A consent without a version fetches one to 17 receipts first. A script that confirms an amended credit needs `--version`.
