@@ -82,7 +82,7 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	filled.LogLost, filled.Held = data.Ledger.AwaitsLog(), data.Ledger.Committed()
 	filled.OldDisk = (stamp == platform.Stamp{} || n.counter.Outdates(stamp)) && filled.Held < export.Size()
 	// The node may have ended before it met the damage, or before it had saved the hole.
-	history := &join.Node{Ledger: data.Ledger, Log: slog.Default()}
+	history := &join.Node{Ledger: data.Ledger, Installed: n.register.Installed(), Log: slog.Default()}
 	history.Survey(ctx, 0)
 	entries, err := history.FillFrom(ctx, export)
 	if filled.Entries += entries; err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -46,7 +47,7 @@ func (n *Node) fillFromExport(ctx context.Context, fill func(context.Context, Ex
 
 // FillFrom fills the node's holes with what an export holds of them, and returns the number of entries.
 // It goes on past what is damaged in the export, and returns the first such failure. Of the Node it needs
-// only Ledger.
+// only Ledger and Installed.
 func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, failed error) {
 	if err := n.learnHashes(export); err != nil {
 		return 0, err
@@ -150,9 +151,26 @@ func (n *Node) learnHashes(export Export) error {
 	return err
 }
 
-// commonSize returns the largest size at which the node can compare the export with its own tree.
+// commonSize returns the largest size at which the node finds its own tree in the export. Only a recovery excuses a difference,
+// since it may have made the export's end void.
 func (n *Node) commonSize(export Export) (uint64, error) {
-	size, own, err := n.knownRoot(export.Size())
+	size, err := n.compareUpTo(export, export.Size())
+	if err == nil || n.Installed.Order() == nil {
+		return size, err
+	}
+	for _, o := range slices.Backward(n.Installed.Orders()) {
+		for _, kept := range slices.Backward(o.Base.Listed()) {
+			if size, err := n.compareUpTo(export, min(kept.Size, export.Size())); err == nil && size > 0 {
+				return size, nil
+			}
+		}
+	}
+	return 0, err
+}
+
+// compareUpTo compares the export with the node's tree at the largest size that it can, up to a limit.
+func (n *Node) compareUpTo(export Export, limit uint64) (uint64, error) {
+	size, own, err := n.knownRoot(limit)
 	if size == 0 {
 		return 0, err
 	}

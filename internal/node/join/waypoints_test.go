@@ -12,12 +12,10 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
-// The order's set has the number of the set that was joining, so no lineage can check their joint certificates.
-func TestHistoryIsTakenWithTheWaypointOfATransitionThatARecoveryOvertook(t *testing.T) {
-	people := governancetest.New(1, 4, 4)
+func trustByOrder(t *testing.T, people *governancetest.Consortium, base entry.Base) *receipt.Trust {
 	id, first := people.Genesis.ID(), people.Genesis.FirstSet()
 	o := &entry.Order{Plan: entry.Plan{
-		Base:    entry.Base{Size: 64, Edge: []merkle.Hash{{1}}, Checkpoints: []merkle.Prefix{{Size: 64, Root: merkle.Hash{1}}}},
+		Base:    base,
 		Lineage: entry.HashLinks(nil), Time: startTime,
 		Set: entry.NodeSet{Number: 1, Voters: []entry.Voter{{Name: "n9", Owner: "bank1", Key: people.NewKey("n9").Public()}}},
 	}}
@@ -31,7 +29,13 @@ func TestHistoryIsTakenWithTheWaypointOfATransitionThatARecoveryOvertook(t *test
 	order := receipt.Order{Entries: [][]byte{o.Entry()}, Lineage: receipt.Lineage{Genesis: people.Genesis.Hash(), First: first, Links: []entry.Link{o.Link(id)}}}
 	trust, err := order.Installed(id)
 	must(t, err)
+	return trust
+}
 
+// The order's set has the number of the set that was joining, so no lineage can check their joint certificates.
+func TestHistoryIsTakenWithTheWaypointOfATransitionThatARecoveryOvertook(t *testing.T) {
+	people := governancetest.New(1, 4, 4)
+	trust := trustByOrder(t, people, entry.Base{Size: 64, Edge: []merkle.Hash{{1}}, Checkpoints: []merkle.Prefix{{Size: 64, Root: merkle.Hash{1}}}})
 	people.NewNode("n5", "bank1")
 	plain := people.Certify(entry.Checkpoint{Size: 10}, "n1", "n2", "n3")
 	joint := people.Certify(entry.Checkpoint{Size: 20, Joint: true}, "n1", "n2", "n3", "n5")

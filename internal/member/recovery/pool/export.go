@@ -24,7 +24,11 @@ func (p *Pool) addExport(source *Source) error {
 	} else if err != nil {
 		return p.addUnanchored(source, err)
 	}
-	if _, err = trust.WithAnchor(e.Anchor); err != nil {
+	_, err = trust.WithAnchor(e.Anchor)
+	if void, is := errors.AsType[*receipt.Void](err); is {
+		p.addBefore(void.Order, keptOf(e, void.Order.Base), source, &Log{End: e.Size(), Settled: e.Size(), reader: export{e}})
+		return nil
+	} else if err != nil {
 		return err
 	}
 	end := prefixOf(e.Anchor.Certificate)
@@ -37,6 +41,16 @@ func (p *Pool) addExport(source *Source) error {
 		p.addLogs(&Log{Source: source, First: end.Size, End: u.Size(), reader: unanchored{u}})
 	}
 	return nil
+}
+
+// keptOf returns how many entries an export shares with a base, whose uncertified tail may be that of a deposed leader.
+func keptOf(e *audit.Export, base entry.Base) uint64 {
+	for _, c := range slices.Backward(base.Listed()) {
+		if e.Holds(entry.Checkpoint{Size: c.Size, Root: c.Root}) == nil {
+			return c.Size
+		}
+	}
+	return base.Certified()
 }
 
 type export struct{ *audit.Export }

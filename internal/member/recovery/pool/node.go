@@ -78,7 +78,7 @@ func (p *Pool) addDisk(ctx context.Context, source *Source, dir string, folder d
 	}
 	source.NoteDoubt(unread)
 	if o := p.voidAmong(logs); o != nil {
-		p.addBefore(o, source, logs)
+		p.addBefore(o, o.Base.Certified(), source, logs...)
 		return nil
 	}
 	p.addLogs(logs...)
@@ -145,10 +145,9 @@ func (p *Pool) passesOver(log *Log, o *entry.Order, refusal error) bool {
 	return !errors.Is(refusal, receipt.ErrUnknownSet)
 }
 
-// addBefore takes from such a disk only the history that the recovery has kept. The rest is neither a loss nor a fork.
-func (p *Pool) addBefore(o *entry.Order, source *Source, logs []*Log) {
+// addBefore takes from a disk or an export only the history that the recovery has kept. The rest is neither a loss nor a fork.
+func (p *Pool) addBefore(o *entry.Order, kept uint64, source *Source, logs ...*Log) {
 	p.VoidBy = append(p.VoidBy, o)
-	kept := o.Base.Certified()
 	source.Note(fmt.Errorf("an earlier recovery has made its last entries void, so only the first %d count", kept))
 	for _, log := range logs {
 		p.addLogs(&Log{Source: source, First: log.First, End: min(log.End, kept), Settled: min(log.Settled, kept), reader: log.reader})
