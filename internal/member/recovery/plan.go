@@ -153,7 +153,9 @@ func (d *Inputs) planOn(base *candidate) (*Plan, error) {
 		p.Classes[m.Name] = m.Class
 	}
 	own := governance.Code{Version: version.Code, Apply: governance.MaxApplyVersion}
-	if !slices.Contains(roster.Codes, own) && slices.ContainsFunc(nodes, func(a governance.Admission) bool { return a.Report.Code == own.Version }) {
+	// The members may have recorded another number for this release. An order can correct only one that makes it drop the release.
+	stays := slices.ContainsFunc(roster.Codes, func(c governance.Code) bool { return c.Version == own.Version && c.Apply >= governance.RecoveryVersion })
+	if !stays && slices.ContainsFunc(nodes, func(a governance.Admission) bool { return a.Report.Code == own.Version }) {
 		p.Recovery.Codes = []governance.Code{own}
 	}
 	p.Recovery.Ended = roster.VotedSets()
