@@ -144,6 +144,7 @@ func (s *session) assemble() error {
 	s.Log.Info("opened", "start", start, "size", s.data.Ledger.Size(), "replayed", s.data.Ledger.Size()-stored,
 		"took", time.Since(clock.Began), "disk_current", config.Trusted)
 
+	s.register.AdmitCodes(s.data.State.Roster())
 	s.installed, s.mesh = false, s.newMesh(start)
 	s.pipeline = pipeline.New(pipeline.Config{
 		Replica: core, Ledger: s.data.Ledger, State: s.data.State, Counter: s.counter, Clock: clock, Mesh: s.Links(s.mesh), Log: s.Log,

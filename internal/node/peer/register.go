@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -100,13 +101,28 @@ func (r *Register) knowledge(of *listing) knowledge {
 func (r *Register) Save() error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if known := r.known.Load(); known.hash != r.saved {
+	if known := r.known.Load(); known.proof != nil && known.hash != r.saved {
 		if err := files.Replace(r.path, protocol.JSON(known.proof), 0o644); err != nil {
 			return fmt.Errorf("the directory could not be saved: %w", err)
 		}
 		r.saved = known.hash
 	}
 	return nil
+}
+
+// AdmitCodes adds to the directory of a recovery order the releases that the recovered ledger accepts, since the order names only
+// those on the new nodes' cards. It ignores a roster of other nodes, and never changes a directory that has been proved.
+func (r *Register) AdmitCodes(own *governance.Roster) {
+	r.learning.Lock()
+	defer r.learning.Unlock()
+	old, order := r.known.Load(), r.installed.Order()
+	if old.proof != nil || order == nil || own == nil || !own.Current.Equal(order.Set) {
+		return
+	}
+	// The order's codes stay, so this never passes for the ledger's own directory, which has yet to be proved.
+	d := old.directory
+	r.known.Store(newListing(&governance.Directory{Nodes: d.Nodes, Platforms: d.Platforms, Codes: slices.Concat(d.Codes, own.Codes)}, nil))
+	close(old.replaced)
 }
 
 // learnPage takes the page that follows so many links, and returns how many the next follows. The links are
