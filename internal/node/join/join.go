@@ -75,6 +75,7 @@ type Node struct {
 	readBack  readBack
 	checkable checkable
 	census    atomic.Pointer[census]
+	shelved   atomic.Uint64         // the size of the last snapshot that counted; 0 once that is gone or damaged
 	unshelved atomic.Pointer[error] // why the node has no snapshot that counts, once it has failed to store one
 }
 

@@ -49,6 +49,8 @@ func (n *Node) Unsettled() string {
 		return "it has yet to hear whether another node holds entries whose loss was accepted"
 	} else if cause := n.unshelved.Load(); cause != nil {
 		return fmt.Sprintf("it cannot store a snapshot from after the accepted loss (%v)", *cause)
+	} else if n.owesSnapshot() {
+		return "it has yet to store or check a snapshot from after the accepted loss"
 	}
 	own, others, voters := n.holding(), n.census.Load().others, n.named(governance.Voter)
 	held := own.gives(n.Accepted(), n.Ledger.BundleEntries())

@@ -89,6 +89,10 @@ func (s *shelver) step(ctx context.Context) {
 			return
 		}
 	}
+	stands := func(l snapshot.Stored) bool { return l.Size == s.shelved.Load() && !s.findings[l.Name].useless }
+	if !slices.ContainsFunc(listed, stands) {
+		s.shelved.Store(0) // One that is merely too old for auditors still gets past the loss.
+	}
 	if time.Now().Before(s.uploadAt) {
 		return
 	} else if s.uploadRest > 0 && s.unshelved.Load() == nil {
@@ -108,6 +112,7 @@ func (s *shelver) step(ctx context.Context) {
 func (s *shelver) relyOn(stored snapshot.Stored) {
 	s.counted, s.uploadAt, s.uploadRest = stored.Name, time.Time{}, 0
 	s.lookAt = time.Now().Add(storedRetry + time.Duration(s.findings[stored.Name].bytes/listedBytes)*time.Second)
+	s.shelved.Store(stored.Size)
 	s.unshelved.Store(nil)
 	s.prune(stored)
 }
@@ -125,8 +130,19 @@ func (s *shelver) noteFailure(ctx context.Context, err error) {
 	}
 }
 
+// precedesLoss tells whether a snapshot of some size is too early to get past every accepted loss.
+func (n *Node) precedesLoss(size uint64) bool {
+	lost := n.Ledger.Accepted()
+	return len(lost) > 0 && size <= lost[len(lost)-1].End
+}
+
+// owesSnapshot tells whether the node is to keep a snapshot past a loss, and has none that counts.
+func (n *Node) owesSnapshot() bool {
+	return n.Following != nil && !n.isRetired(n.Name) && n.precedesLoss(n.shelved.Load())
+}
+
 func (n *Node) isOutdated(stored snapshot.Name) bool {
-	if lost := n.Ledger.Accepted(); len(lost) > 0 && stored.Size <= lost[len(lost)-1].End {
+	if n.precedesLoss(stored.Size) {
 		return true
 	} else if n.bucket.snapshotEvery == 0 {
 		return false

@@ -154,3 +154,26 @@ func TestASnapshotNeverFillsTheDiskAndItsLackIsReported(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeIsNotReadyPastALossUntilItsSnapshotCounts(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		h := pastALoss(t, vfs.NewMem(), 5, 10)
+		h.Name, h.Peers = "a", roll{&network{}}
+		h.takeStock()
+		h.hear(map[string]*host{"b": h, "c": h})
+		shelver := newShelver(h.Node, h.shelves()[0])
+		for _, step := range []string{"stored", "checked"} {
+			if !strings.Contains(h.Unsettled(), "snapshot") {
+				t.Errorf("before it has %s a snapshot, it says %q", step, h.Unsettled())
+			}
+			shelver.step(t.Context())
+		}
+		if h.Unsettled() != "" {
+			t.Errorf("with a snapshot, it says %q", h.Unsettled())
+		}
+		h.Ledger.AcceptLoss(ledger.Span{First: h.Ledger.Size() - 4, End: h.Ledger.Size()})
+		if !strings.Contains(h.Unsettled(), "snapshot") {
+			t.Errorf("after a later loss, it says %q", h.Unsettled())
+		}
+	})
+}
