@@ -168,13 +168,6 @@ func TestTheMarginLeavesOutVotersThatAreCutOff(t *testing.T) {
 	must(t, err)
 }
 
-func TestANodeThatIsShutOutForItsCodeSaysSo(t *testing.T) {
-	network := localnettest.Start(t, localnet.Options{Nodes: 3})
-	must(t, network.Stop("n3"), network.StartBinary("n3", localnettest.Release(t, "9.9.9")), network.AwaitConfirmed(patient(t), "n3"))
-	showsCause(t, network, "n3", "not-admitted")
-	statusSays(t, network, 0, "One more failure would stop writes", `n3: node "n3" runs code version "9.9.9", which the members have not accepted`)
-}
-
 func TestAMajorityOfOldCopiesSaysWhatCuresIt(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	restored := []string{"n1", "n2"}

@@ -11,7 +11,7 @@ import (
 
 // openFolder opens the data folder, once no earlier release can start with the counter.
 func (n *node) openFolder() (*datadir.Data, error) {
-	if err := n.counter.Claim(); err != nil {
+	if err := n.counter.Open(); err != nil {
 		return nil, err
 	}
 	return datadir.Open(n.folder())

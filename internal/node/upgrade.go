@@ -17,11 +17,13 @@ const acceptancePoll = 500 * time.Millisecond
 
 // checkAccepted returns why the node must leave its data folder and its counter alone, or nil.
 //
-// No earlier release can use either once this one has opened them. If a majority did that before the members had
+// An earlier release may be unable to use them once this one has opened them. If a majority did that before the members had
 // accepted this release, the network could commit on neither release, and so could never hold the vote.
 func (n *node) checkAccepted() error {
 	isThis := func(c governance.Code) bool { return c.Version == version.Code }
-	if n.counter.Claimed() || slices.ContainsFunc(n.register.Directory().Codes, isThis) {
+	// A recovery order does not list the accepted releases, so a voter that has been installed must look in its ledger.
+	mustLook := n.register.Installed().Order() != nil && n.register.Proof() == nil && n.counter.Claimed()
+	if mustLook || n.counter.OpenedByThisRelease() || slices.ContainsFunc(n.register.Directory().Codes, isThis) {
 		return nil
 	}
 	return fmt.Errorf("as far as it knows, the members have not accepted release %[1]s. It has changed nothing, so the release that it ran before can go on. "+

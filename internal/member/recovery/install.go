@@ -207,7 +207,7 @@ func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, file io.
 	if !counter.Blank() { // A copy of the node's folder has run since it was examined.
 		return platform.ErrHasRun
 	}
-	if err := counter.Claim(); err != nil {
+	if err := counter.Open(); err != nil {
 		return err
 	}
 	folder := datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: in.Genesis, Node: n.Settings.Name, Ledger: ledger.Options{Inline: true}}

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// valueFile is the one file in a counter's folder.
+// valueFile holds the counter, in the counter's folder.
 const valueFile = "value.counter"
 
 func (c *Counter) path() string { return c.fs.PathJoin(c.home, valueFile) }
@@ -42,10 +42,10 @@ func (c *Counter) peek() error {
 	return err
 }
 
-// Claimed tells whether this release has taken the counter over, now or at an earlier start.
+// Claimed tells whether a release since 0.4.0 has taken the counter over.
 func (c *Counter) Claimed() bool { return c.claimed }
 
-// Claim durably takes the counter over, so that no earlier release can start with it. Every method that changes
+// Claim durably takes the counter over, so that no release before 0.4.0 can start with it. Every method that changes
 // the counter does this first.
 func (c *Counter) Claim() error {
 	c.saving.Lock()

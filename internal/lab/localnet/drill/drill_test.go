@@ -2,11 +2,13 @@ package drill_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/effort"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -22,7 +24,7 @@ func check(t *testing.T, err error) {
 func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	effort.Long(t)
 	const next = "9.9.9"
-	release := localnettest.Release(t, next)
+	release, unaccepted := localnettest.Release(t, next), localnettest.Release(t, "next")
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
@@ -36,6 +38,7 @@ func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	check(t, network.Down())
 	recovered, err := drill.Recover(ctx, network)
 	check(t, err)
+	known.Bug(t, "recovered-node-opens-too-soon", func() error { return startTooSoon(ctx, t, network, recovered.Plan.Set.Voters[0].Name, unaccepted) })
 	var voters []string
 	for _, voter := range recovered.Plan.Set.Voters {
 		voters = append(voters, voter.Name)
@@ -43,4 +46,17 @@ func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	}
 	check(t, network.AwaitConfirmed(ctx, voters...))
 	accept("10.0.0")
+}
+
+func startTooSoon(ctx context.Context, t *testing.T, network *localnet.Network, node, binary string) error {
+	check(t, network.StartBinary(node, binary))
+	defer func() { check(t, network.Stop(node)) }()
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if log := network.LogTail(node, 1000); strings.Contains(log, "msg=opened") {
+			return known.Symptom("%s has opened its stores under a release that is not accepted", node)
+		} else if strings.Contains(log, "waiting for this release") {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
