@@ -18,6 +18,21 @@ tidewater bench --dir net --rate 25000 --duration 30s --shared
 
 The host starved the first two runs of 0.4.0, so the medians flatter the fixes. The last pair is the fair one: 10% more at the p99, and 6% more CPU.
 
+## The later fixes
+
+These are the fixes of late writes, of a dishonest leader's tails, of profiles and of buckets. The method was the same, with the code before them first.
+
+| build | p50, ms | p99, ms | worst, ms | CPU of all nodes, µs a write | largest node, MiB | the threads' wait for the host, s |
+|---|---|---|---|---|---|---|
+| ba674ce0 | 8.94 | 94.53 | 197 | 396 | 473 | 167 |
+| 385072c2 | 21.44 | 68.35 | 145 | 399 | 477 | 355 |
+| ba674ce0 | 7.10 | 46.21 | 134 | 376 | 480 | 160 |
+| 385072c2 | 7.43 | 36.35 | 101 | 382 | 487 | 91 |
+| ba674ce0 | 15.50 | 73.28 | 242 | 391 | 493 | 250 |
+| 385072c2 | 11.11 | 33.63 | 64 | 403 | 481 | 179 |
+
+The host starved every run, so the waits show nothing. Each pair has 1 to 3% more CPU, which is within the spread of the runs.
+
 ## A gateway that keeps a log of writes
 
 The same network had one gateway with a named token, so every write was logged. The load was `tidewater bench --gateway URL --member DIR --rate 25000 --duration 15s`.

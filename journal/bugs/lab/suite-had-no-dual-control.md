@@ -8,6 +8,8 @@
 Some answers speak of another write than their own: "awaits approval" of the filing, "cancelled" of the offer, and a read that shows a lapse of the take. The record keeps those as claims.
 The judge also keeps its own account of the demand for approval, and of each offer's last moment.
 
+A second reader saw that a false refusal could pass. So an offer must now end as saved unless it was cancelled, and a take may fail only on the lapse of a short offer.
+
 A cancellation claims only that the offer is not saved *later*. A copy from a gateway that has died may have been saved just before the filing, while the demand was lifted.
 
 **Test.** `TestSalesUnderDualControl`. With the nodes and gateways of ca586779, the same 8 s broke `refused-absent` 21 times: cancelled offers were saved by a repeat.

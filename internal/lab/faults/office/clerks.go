@@ -140,7 +140,8 @@ func (s *sale) make(ctx context.Context) bool {
 	if s.random.IntN(3) == 0 {
 		beside.Go(func() { s.checker.ask(ctx, s.approve) })
 	}
-	if ending := s.random.IntN(4); s.clerk.ask(ctx, s.offer).Rule == client.RuleAwaitingApproval {
+	ending := s.random.IntN(4)
+	if s.clerk.ask(ctx, s.offer).Rule == client.RuleAwaitingApproval {
 		if ending > 0 {
 			beside.Go(func() { s.checker.ask(ctx, s.approve) })
 		}
@@ -151,7 +152,11 @@ func (s *sale) make(ctx context.Context) bool {
 		}
 	}
 	beside.Wait()
-	return s.clerk.ask(ctx, s.offer).status == http.StatusOK
+	a := s.clerk.ask(ctx, s.offer)
+	if a.status != http.StatusOK && (ending >= 2 || a.Rule != client.RuleInstructionCancelled) {
+		s.clerk.Incident("the offer of %s is neither saved nor cancelled: %d %s", s.bill, a.status, a.Detail)
+	}
+	return a.status == http.StatusOK
 }
 
 // take has the buyer take the offer at about the time of its lapse, while the seller keeps reading the bill.
@@ -169,7 +174,9 @@ func (s *sale) take(ctx context.Context) {
 		}
 	})
 	pause(reading, s.random, 2*min(s.lasts, shortOffer))
-	s.buyer.ask(ctx, s.takes)
+	if a := s.buyer.ask(ctx, s.takes); a.status != http.StatusOK && (s.lasts > shortOffer || a.Rule != trade.RuleOfferLapsed) {
+		s.buyer.Incident("the take of %s got %d: %s", s.bill, a.status, a.Detail)
+	}
 	stop()
 	beside.Wait()
 }
