@@ -15,7 +15,7 @@ const RuleTermsChanged = "terms-changed"
 var consentsTo = map[entry.Op][]entry.Op{
 	trade.OpTake:            {trade.OpOffer},
 	trade.OpAcceptAmendment: {trade.OpAmend, trade.OpCancel},
-	trade.OpConfirm:         {trade.OpIssueCredit, trade.OpAmend},
+	trade.OpConfirm:         {trade.OpAmend},
 }
 
 // maxUnseenChanges is how far back checkConsent reads.
@@ -36,7 +36,11 @@ func (s actionSaver) checkConsent(ctx context.Context, a *Action, e *trade.Event
 	if err != nil {
 		return unread(a, err)
 	}
+	marks = marks[min(1, len(marks)):] // The first is the issue, whose terms only a confirmation can mean.
 	stated := 0
+	if e.Op == trade.OpConfirm {
+		stated++
+	}
 	for i, mark := range slices.Backward(marks) {
 		past, err := s.timeline.eventAt(ctx, kind, e.Document, mark, false)
 		if err != nil && !isLost(err) {

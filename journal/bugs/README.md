@@ -207,6 +207,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A comment after a tab becomes part of a bucket's secret](storage/sto6-comment-joins-secret.md)
 - [An export gives up when the nodes have narrow lines to their buckets](storage/sto6-export-fails-on-narrow-line.md)
 - [A restart makes a node forget that it shares its access key](storage/sto6-restart-forgets-shared-key.md)
+- [A node was ready before it had its snapshot from after a loss](storage/ops6-ready-before-snapshot.md)
 
 ## Disks
 
@@ -295,6 +296,10 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A planner could make two orders with one fingerprint](recovery/planner-names-two-lists-of-signers.md)
 - [An install called a node a voter that had been started on a half-filled disk](recovery/started-on-half-filled-disk.md)
 - [A void pack passed for true if it lay alone between true ones](recovery/void-pack-among-true-ones.md)
+- [An export that ended past the base gave none of the kept history](recovery/ops6-export-past-base-fills-nothing.md)
+- [The manual's backup restored nothing past an accepted loss](recovery/ops6-manual-backup-lacks-snapshot.md)
+- [Recovered nodes refused a release that the members had accepted](recovery/ops6-recovered-nodes-refuse-accepted-release.md)
+- [A release that was accepted with another number could not recover its ledger](recovery/ops6-wrong-supports-blocks-recovery.md)
 
 ## Upgrades
 
@@ -323,6 +328,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [A vote from a disk in doubt was forgotten by going back to 0.2.0](upgrades/vote-forgotten-on-going-back.md)
 - [While a node of 0.2.0 leads, members can get round a stricter rule (gone with that release)](upgrades/weaker-rule-under-leader-of-0.2.0.md)
 - [A young ledger's late archive volume is not waited for at the upgrade](upgrades/young-archive-late-at-upgrade.md)
+- [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
 
 ## Client
 

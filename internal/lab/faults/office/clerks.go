@@ -174,7 +174,7 @@ func (s *sale) take(ctx context.Context) {
 		}
 	})
 	pause(reading, s.random, 2*min(s.lasts, shortOffer))
-	if a := s.buyer.ask(ctx, s.takes); a.status != http.StatusOK && (s.lasts > shortOffer || a.Rule != trade.RuleOfferLapsed) {
+	if a := s.buyer.ask(ctx, s.takes); a.status != http.StatusOK && (s.lasts > shortOffer || a.Rule != trade.RuleLapsed) {
 		s.buyer.Incident("the take of %s got %d: %s", s.bill, a.status, a.Detail)
 	}
 	stop()
