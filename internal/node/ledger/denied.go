@@ -24,7 +24,7 @@ func (a *archive) isDenied(f *file) bool {
 		return false
 	}
 	if a.denied[f.name] == nil {
-		a.log.Warn("the node does without a pack that it may not open; let the node's user read it", "cause", err)
+		a.log.Warn("the node cannot use a pack that it may not open; let the node's user read it", "cause", err)
 	}
 	a.denied[f.name] = err
 	return true

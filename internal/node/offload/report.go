@@ -53,6 +53,6 @@ func (k *Keeper) Check(causes *protocol.Causes) {
 			strings.Join(rivals, ", "))
 	} else if rivals := k.lastingRivals(k.accounts.claimants()); len(rivals) > 0 {
 		causes.Add(protocol.CauseBucketShared, "its bucket has the same access key as that of %.200q, and all that one key can delete is one copy; "+
-			"give each member's bucket an account of its own", strings.Join(rivals, ", "))
+			"give each member's bucket an account of its own, and a key with another name", strings.Join(rivals, ", "))
 	}
 }

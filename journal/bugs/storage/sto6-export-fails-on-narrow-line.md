@@ -8,7 +8,9 @@
 
 **Fix.** A read grows only to what should take one second, at the pace of the one before. It is never less than the first, 256 KiB.
 
-**Rejected.** Letting it shrink further would make ever smaller requests of a bucket that is wide but slow to answer. So near the least pace that counts as working, 32 KiB a second, one read still takes 8 s.
+**A wrong guess.** The nodes still read about three times what the export stores. Letting a reader wait for a read under way changed little (296 tiles in a minute against 280), so that was taken out again. The repeats probably go to the other nodes.
+
+**Rejected.** Letting it shrink further would make ever smaller requests of a bucket that is wide but slow to answer. So [still narrower lines](export-fails-under-a-megabit.md) stay open.
 
 **Where else.** The keeper reads 2 MiB at once, but no caller waits for that.
 
