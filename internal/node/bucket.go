@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/offload"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -26,8 +27,8 @@ func (n *node) openBucket() (err error) {
 	return err
 }
 
-// packsInBucket returns the positions of the full packs that a stopped node's bucket lists, if it also lets one be read.
-func (n *node) packsInBucket(ctx context.Context, segmentEntries uint64) ([]copies.Span, error) {
+// packsInBucket returns the positions of a stopped node's remote packs that its bucket gives whole and sound.
+func (n *node) packsInBucket(ctx context.Context, l *ledger.Ledger) ([]copies.Span, error) {
 	if n.home.Settings.Bucket == nil {
 		return nil, errors.New("the settings no longer name its bucket")
 	}
@@ -35,20 +36,7 @@ func (n *node) packsInBucket(ctx context.Context, segmentEntries uint64) ([]copi
 	if err != nil {
 		return nil, err
 	}
-	listed, err := bucket.ListPacks(ctx, b)
-	if err == nil && len(listed) > 0 {
-		err = b.Read(ctx, bucket.PackKey(listed[0].Name), make([]byte, 1), 1)
-	}
-	if err != nil && !bucket.Lacks(err) {
-		return nil, err
-	}
-	var spans []copies.Span
-	for _, o := range listed {
-		if o.Name.End-o.Name.First == segmentEntries {
-			spans = append(spans, copies.Span{First: o.Name.First, End: o.Name.End})
-		}
-	}
-	return copies.Union(spans), nil
+	return offload.Given(ctx, l, b)
 }
 
 // useBucket tells the ledger where its remote packs are.

@@ -84,6 +84,9 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	// The node may have ended before it met the damage, or before it had saved the hole.
 	history := &join.Node{Ledger: data.Ledger, Installed: n.register.Installed(), Log: slog.Default()}
 	history.Survey(ctx, 0)
+	if settings := n.home.Settings.Bucket; settings != nil {
+		history.KeepOnly(settings.KeepBytes)
+	}
 	entries, err := history.FillFrom(ctx, export)
 	if filled.Entries += entries; err != nil {
 		filled.Trouble = err.Error()
@@ -109,12 +112,12 @@ func (n *node) fillRemote(ctx context.Context, history *join.Node, export join.E
 	if len(onlyRemote()) == 0 {
 		return
 	}
-	given, cause := n.packsInBucket(ctx, history.Ledger.SegmentEntries())
+	given, cause := n.packsInBucket(ctx, history.Ledger)
 	entries, err := history.FillRemoteFrom(ctx, export, copies.Without(onlyRemote(), given))
 	filled.Entries += entries
 	if left := copies.Without(onlyRemote(), given); len(left) > 0 {
 		filled.Lacking = copies.Union(filled.Lacking, left)
 		filled.Trouble = cmp.Or(filled.Trouble, fmt.Sprintf("%v; and %v",
-			cmp.Or(cause, errors.New("its bucket lacks them")), cmp.Or(err, errors.New("the export does not have their whole packs"))))
+			cmp.Or(cause, errors.New("its bucket has lost or damaged them")), cmp.Or(err, errors.New("the export does not have their whole packs"))))
 	}
 }

@@ -17,11 +17,21 @@ const staleCensus = 2 * time.Minute
 type bucketSettings struct {
 	store         *offload.Store // nil if there is no bucket
 	snapshotEvery time.Duration  // 0 for no snapshots at intervals
+	keepBytes     int64          // 0 if the disk keeps all
+}
+
+// KeepOnly tells a Node that uses no bucket now how much of the history its disk is meant for, or 0 for all.
+func (n *Node) KeepOnly(keepBytes int64) { n.bucket.keepBytes = keepBytes }
+
+// mayOutgrowDisk tells whether a span lies in a full pack, at a node whose disk is not meant for all of those.
+func (n *Node) mayOutgrowDisk(span ledger.Span) bool {
+	length := n.Ledger.SegmentEntries()
+	return n.bucket.keepBytes > 0 && span.First/length < n.Ledger.Archived()/length
 }
 
 // UseBucket has Keep move old history to a bucket, and fill holes from there. It comes before all other calls.
 func (n *Node) UseBucket(store *offload.Store, keepBytes int64, snapshotEvery time.Duration) {
-	n.bucket = bucketSettings{store, snapshotEvery}
+	n.bucket = bucketSettings{store, snapshotEvery, keepBytes}
 	n.Bucket = offload.New(offload.Config{
 		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log, Recovered: n.Installed.Order() != nil,
 		Listed: n.Peers.Listed, Roster: n.roster, Census: n.recentHoldings, Spare: n.spare,

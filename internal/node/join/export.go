@@ -55,10 +55,18 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	for _, chunk := range n.chunks() { // The node's own files may have waited for those hashes.
 		_ = n.reclaim(ctx, chunk) // If that fails, the export may have the same.
 	}
-	return n.copyFrom(ctx, export, n.Ledger.Missing(), n.Ledger.Fill, func() error { return nil })
+	return n.copyFrom(ctx, export, n.chunks(), n.Ledger.Fill, func(span ledger.Span) error {
+		if !n.Bucket.Wants(span) {
+			return errNotNow
+		} else if n.mayOutgrowDisk(span) && n.Ledger.NearlyFull() {
+			return errNearlyFull
+		}
+		return nil
+	})
 }
 
 var (
+	errNotNow       = errors.New("the bucket comes first") // which is no failure
 	errNearlyFull   = errors.New("the disk is nearly full")
 	errBucketIsBack = errors.New("the bucket answers again")
 )
@@ -89,7 +97,7 @@ func (n *Node) FillRemoteFrom(ctx context.Context, export Export, spans []copies
 	for _, s := range spans {
 		wanted = append(wanted, ledger.Span(s))
 	}
-	return n.copyFrom(ctx, export, n.Ledger.RemoteAround(wanted), n.Ledger.FillRemote, func() error {
+	return n.copyFrom(ctx, export, n.Ledger.RemoteAround(wanted), n.Ledger.FillRemote, func(ledger.Span) error {
 		if n.Bucket != nil && len(n.Bucket.Unreachable()) == 0 {
 			return errBucketIsBack
 		} else if n.Ledger.NearlyFull() {
@@ -102,17 +110,24 @@ func (n *Node) FillRemoteFrom(ctx context.Context, export Export, spans []copies
 // storeFunc is as Ledger.Fill.
 type storeFunc func(s *ledger.Stretch, size uint64, proof []merkle.Hash) error
 
-// copyFrom stores what an export holds of some spans, for as long as nothing hinders it.
-func (n *Node) copyFrom(ctx context.Context, export Export, spans []ledger.Span, store storeFunc, hindrance func() error) (filled uint64, failed error) {
+// copyFrom stores what an export holds of some spans, each for as long as nothing hinders it.
+func (n *Node) copyFrom(ctx context.Context, export Export, spans []ledger.Span, store storeFunc, hindrance func(ledger.Span) error) (filled uint64, failed error) {
 	size, err := n.commonSize(export)
 	if err != nil {
 		return 0, err
 	}
 	held := holding{Holding: copies.Holding{Commit: size, Holes: export.Gaps()}}
-	for _, hole := range held.gives(asCounted(spans), n.Ledger.BundleEntries()) {
+	var offered []copies.Span
+	for _, span := range asCounted(spans) { // One by one, or they would be joined and sorted.
+		offered = append(offered, held.gives([]copies.Span{span}, n.Ledger.BundleEntries())...)
+	}
+	for _, hole := range offered {
 		for hole.First < hole.End {
-			if err := hindrance(); err != nil {
-				return filled, err
+			if err := hindrance(ledger.Span(hole)); err != nil {
+				if failed == nil && !errors.Is(err, errNotNow) {
+					failed = err
+				}
+				break
 			}
 			piece, bytes, err := fillPieces(export, store, ledger.Span(hole), size, exportBytes)
 			if err != nil { // The damage may lie past the first piece.

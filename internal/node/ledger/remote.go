@@ -150,6 +150,9 @@ func (l *Ledger) UseBucket(b Bucket) {
 	r.address = address
 }
 
+// TryBucket lets a stopped node's ledger read a bucket. Unlike UseBucket, it gives up no remote pack.
+func (l *Ledger) TryBucket(b Bucket) { l.archive.remotes.bucket = b }
+
 // Remote returns the positions of the remote packs, in ascending order. The result must not be changed.
 func (l *Ledger) Remote() []Span { return l.archive.remotes.spans.list() }
 
