@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/ledger"
 )
 
@@ -53,6 +54,13 @@ func TestARestartKeepsWhoSharesTheKeyUntilEitherKeyChanges(t *testing.T) {
 		return k
 	}
 	k := restart("shared")
+	known.Bug(t, "shared-key-unheard", func() error {
+		dropped := k.relies()
+		if k.CompareAccount("a0", AccountClaim{Digest: digestOf("a0", k.accounts.own)}); dropped && k.goesOnRelying() {
+			return known.Symptom("what it dropped before a0 answered stays under their one key")
+		}
+		return nil
+	})
 	k.CompareAccount("a0", AccountClaim{Digest: digestOf("a0", k.accounts.own)})
 	if restart("shared").relies() {
 		t.Error("it has forgotten the node with its key")
