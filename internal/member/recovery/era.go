@@ -78,6 +78,23 @@ func lacksCheckpoint(base *watchedTree, profile *client.Profile, checkpoints []m
 	return ""
 }
 
+// lossesOfPlans returns what the base lacks of the bases of earlier plans that it does not follow.
+func (p *Plan) lossesOfPlans(plans []entry.Plan, base *watchedTree) (losses []Loss) {
+	for _, earlier := range plans {
+		loss := Loss{Source: fmt.Sprintf("the file 'base' of the recovery of %v, which this plan replaces,", earlier.Time), Size: earlier.Base.Size}
+		switch edge, err := merkle.NewEdge(earlier.Base.Size, earlier.Base.Edge); {
+		case follows(p.before.Lineage, &entry.Order{Plan: earlier}), err == nil && base.holds(merkle.Prefix{Size: edge.Size(), Root: edge.Root()}):
+			continue
+		case !base.holds(earlier.Base.Checkpoints[0]):
+			loss.Size, loss.Saved = earlier.Base.Certified(), true
+		}
+		if loss.Unsure = base.cannotTell(loss.Size); !slices.Contains(losses, loss) {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
+}
+
 // follows tells whether a lineage goes through an order.
 func follows(lineage receipt.Lineage, o *entry.Order) bool {
 	return slices.ContainsFunc(lineage.Links, func(link entry.Link) bool {
@@ -104,7 +121,13 @@ func (d *Inputs) OpenPool(ctx context.Context, paths ...string) (err error) {
 	if err == nil {
 		d.Pool, err = pool.Open(ctx, d.Genesis, d.Trust, paths...)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	for _, earlier := range d.Earlier {
+		d.Pool.Plans = append(d.Pool.Plans, earlier.Plan)
+	}
+	return nil
 }
 
 func (p *Plan) gives(o *entry.Order) bool {

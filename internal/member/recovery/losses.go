@@ -77,7 +77,7 @@ func (p *Plan) lossesIn(from *pool.Pool, base *watchedTree) (losses []Loss) {
 			losses = append(losses, loss)
 		}
 	}
-	return losses
+	return append(losses, p.lossesOfPlans(from.Plans, base)...)
 }
 
 // checkOneHistory refuses a pool in which something is committed that differs from the committed part of the base.

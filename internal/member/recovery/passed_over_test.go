@@ -53,3 +53,20 @@ func TestAPlanTakesTheBundlesThatAnExportHadYetToName(t *testing.T) {
 	}
 	h.mustKeep(399, export, h.export(newPath(t), 260))
 }
+
+func TestABackupThatIsAllVoidStopsNoPlan(t *testing.T) {
+	h := newHistory(t, 60, cargo)
+	_, in, _ := h.recoverAt(5)
+	backup := t.TempDir()
+	for _, path := range must(filepath.Glob(filepath.Join(h.disk(newPath(t), 59, 59), "ledger", "archive", "*.pack"))) {
+		check(t, os.Rename(path, filepath.Join(backup, filepath.Base(path))), "")
+	}
+	for _, paths := range [][]string{{backup, h.export(newPath(t), 5)}, {backup}} {
+		d := h.inputs(otherVoters)
+		d.Trust = in.Trust
+		check(t, d.OpenPool(t.Context(), paths...), "")
+		_, err := d.Save(t.Context(), newPath(t))
+		d.Pool.Close()
+		check(t, err, "--replaces")
+	}
+}

@@ -60,6 +60,11 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 		return nil, err
 	}
 	defer own.Close()
+	if signed, err := LastSigned(s.Profile.Dir); err != nil {
+		return nil, err
+	} else if signed != nil {
+		own.Plans = append(own.Plans, signed.Plan)
+	}
 	lacked, err := p.lacksOfSession(s.Profile, trust)
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkInstalled(p, trust), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err

@@ -29,6 +29,10 @@ func (t *watchedTree) watchPool(p *pool.Pool) {
 	for _, proof := range p.Proofs {
 		t.watch(proof.Certificate.Size)
 	}
+	for _, plan := range p.Plans {
+		t.watch(plan.Base.Certified())
+		t.watch(plan.Base.Size)
+	}
 }
 
 // begin moves an empty tree to the end of a stretch, unless that is nil.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
@@ -19,10 +20,22 @@ func (p *Pool) addBucket(ctx context.Context, source *Source, from bucket.Source
 	states := len(p.states)
 	if err := cmp.Or(p.addPacks(ctx, source, from, 0), p.addSnapshots(ctx, source, from)); err != nil {
 		return err
-	} else if source.Size == 0 && len(p.states) == states {
-		return errors.New("it holds no pack and no snapshot of this ledger")
+	} else if source.Size > 0 || len(p.states) > states {
+		return nil
 	}
+	if found, err := holdsHistory(ctx, from); !found {
+		return cmp.Or(err, errors.New("it holds no pack and no snapshot of this ledger"))
+	}
+	source.Note(errors.New("an earlier recovery has made all its packs and snapshots void. They count only if --replaces names that order's plan"))
 	return nil
+}
+
+// holdsHistory tells whether a bucket or a folder has any pack or snapshot, void or not.
+func holdsHistory(ctx context.Context, from bucket.Source) (bool, error) {
+	packs, err := bucket.ListPacks(ctx, from)
+	snapshots, failure := snapshot.List(ctx, from)
+	err = cmp.Or(err, failure)
+	return err == nil && len(packs)+len(snapshots) > 0, err
 }
 
 // addPacks takes the packs of a bucket or a folder, if they reach past a size up to which the source has been read already.

@@ -19,7 +19,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
-	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -33,6 +32,7 @@ type Pool struct {
 	Logs    []*Log // the one that claims most to be committed comes first
 	Proofs  []Proof
 	VoidBy  []*entry.Order // the orders for which a disk has been cut back, or a pack, snapshot or receipt passed over
+	Plans   []entry.Plan   // of the installed orders, and any others that the caller knows to have been signed; each names a base
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
@@ -63,6 +63,9 @@ func Open(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust
 // and serve only to verify the receipts and exports that rest on them.
 func OpenReplacing(ctx context.Context, genesis *governance.Genesis, trust, installed *receipt.Trust, paths ...string) (*Pool, error) {
 	p := &Pool{genesis: genesis, trust: trust, installed: installed}
+	for _, o := range installed.Orders() {
+		p.Plans = append(p.Plans, o.Plan)
+	}
 	for _, path := range paths {
 		source := p.newSource(path)
 		if err := cmp.Or(p.add(ctx, source), ctx.Err()); err != nil {
@@ -128,11 +131,9 @@ func (p *Pool) add(ctx context.Context, source *Source) error {
 		return p.addDisk(ctx, source, path, p.dataFolder(filepath.Join(path, "..")), platform.Stamp{})
 	}
 	copied := bucket.OpenFolder(path, p.genesis.ID())
-	packs, err := bucket.ListPacks(ctx, copied)
-	snapshots, failure := snapshot.List(ctx, copied)
-	if err := cmp.Or(err, failure); err != nil {
+	if found, err := holdsHistory(ctx, copied); err != nil {
 		return err
-	} else if len(packs) > 0 || len(snapshots) > 0 {
+	} else if found {
 		return p.addBucket(ctx, source, copied)
 	}
 	return p.addReceipts(path)
