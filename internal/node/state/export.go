@@ -30,6 +30,8 @@ type Snapshot struct {
 	since  uint64 // the position of the switch to version 4
 	scan   func(span KeyRange, visit func(key, value []byte) bool) error
 	close  func()
+
+	replayed func(KeyRange) []correction // what a Salvage has replayed on top of stored, or nil
 }
 
 func snapshotOf(stored *rowstore.View, release func()) (*Snapshot, error) {

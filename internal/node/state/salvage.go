@@ -91,6 +91,9 @@ func (s *Salvage) OpenSnapshot(size uint64) (*Snapshot, error) {
 			if b.size == size {
 				snapshot.since = b.since
 				snapshot.scan = View{s.machine, b}.Visit // No batch is dropped while the store stands still.
+				snapshot.replayed = func(span KeyRange) []correction {
+					return View{s.machine, b}.corrections(nil, s.machine.trailer.stored.Load(), s.size, span)
+				}
 				return snapshot, nil
 			}
 		}

@@ -34,6 +34,10 @@ func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, err
 	}
 	if t.summary, err = allocate(tier, roundUp(size, pageBytes)); err == nil {
 		t.separators, t.filter, err = t.readSummary(t.summary, filtered)
+		if f.ReadOnly && errors.Is(err, ErrDamaged) { // Such a store is opened for whatever rows it still has.
+			t.filter = filter{}
+			t.separators, err = t.rebuildSeparators()
+		}
 	}
 	if err != nil {
 		t.close()
