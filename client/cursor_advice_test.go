@@ -107,3 +107,44 @@ func TestAClosedSessionOnTheShorterSideOfAForkThatWasGivenUp(t *testing.T) {
 		})
 	})
 }
+
+func TestAReaderOfAForkWhoseSidesAreEquallyLong(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		for i := range 3 {
+			save(t, c, record(i))
+		}
+		cursor := c.CursorAt(client.Query{From: 8})
+		c.TakeUp(f.recoverBeside(4, 8, 8))
+		query, err := c.Resume(client.Query{}, cursor)
+		if err == nil {
+			_, err = c.Entries(t.Context(), query)
+		}
+		if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 1 on") {
+			t.Errorf("a reader of the side that was given up is told: %v", err)
+		}
+	})
+}
+
+func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		_, cursor := pipeFive(t, c)
+		if err := os.Remove(cursor + ".given"); err != nil { // 0.4.0 wrote none
+			t.Fatal(err)
+		}
+		c.TakeUp(f.recoverFrom(4))
+		for i := range 5 {
+			save(t, c, record(10+i))
+		}
+		known.Bug(t, "old-pipes-mark-skips-new-events", func() error {
+			if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
+				return err
+			}
+			if err := feed.Done(cursor, 10); openPiped(t, c, cursor).Next() > 4 {
+				return known.Symptom("the mark of a void event moves the cursor past new events that nobody has handled")
+			} else if !errors.Is(err, feed.ErrAmbiguousMark) {
+				return err
+			}
+			return nil
+		})
+	})
+}

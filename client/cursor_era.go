@@ -75,8 +75,10 @@ func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Tru
 	}
 	switch standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen}); {
 	case standing == receipt.Stands:
-		if follows && query.From > 1 && query.From <= seen.Size && seen.Size < present[len(then)].Base.Certified() {
-			unproved = seen
+		if follows && query.From > 1 && query.From <= seen.Size {
+			if certified := present[len(then)].Base.Checkpoints[0]; seen.Size <= certified.Size && seen != certified {
+				unproved = seen
+			}
 		}
 		return unproved, nil
 	case follows && kept == present[len(then)].Base.Size:
