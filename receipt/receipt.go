@@ -87,7 +87,10 @@ func Verify(r *Receipt, id entry.ID) (*Proved, error) {
 
 // Verify checks a receipt against both its own lineage and t's, which may be the longer. It does
 // not check again the links that t holds.
-func (t *Trust) Verify(r *Receipt) (*Proved, error) {
+func (t *Trust) Verify(r *Receipt) (*Proved, error) { return t.VerifyIn(r, nil) }
+
+// VerifyIn is Verify, but asks the present history before it gives ErrNeedsReceipt.
+func (t *Trust) VerifyIn(r *Receipt, present History) (*Proved, error) {
 	own, endedBy, err := t.branch(r.Anchor())
 	if err != nil {
 		return nil, err
@@ -103,9 +106,14 @@ func (t *Trust) Verify(r *Receipt) (*Proved, error) {
 	}
 	if proved.EndedBy = endedBy; inBase {
 		proved.KeptByOrder = checkpoint == IsVoid
-	} else if !differs && proved.Time <= endedBy.Time && inUnlistedTail(endedBy.Base, proved.Checkpoint.Size) {
-		return nil, fmt.Errorf("%w: compare it with the receipt that 'tidewater receipt %d' gives now", ErrNeedsReceipt, r.Position)
-	} else if proved.Standing = checkpoint; checkpoint == IsVoid {
+		return proved, nil
+	}
+	if c := proved.Checkpoint; !differs && proved.Time <= endedBy.Time && inUnlistedTail(endedBy.Base, c.Size) {
+		if checkpoint = present.Standing(merkle.Prefix{Size: c.Size, Root: c.Root}); checkpoint == CannotTell {
+			return nil, fmt.Errorf("%w: compare it with the receipt that 'tidewater receipt %d' gives now", ErrNeedsReceipt, r.Position)
+		}
+	}
+	if proved.Standing = checkpoint; checkpoint == IsVoid {
 		return nil, &Void{Order: endedBy, Checkpoint: proved.Checkpoint, Signers: proved.Signers, Entry: proved}
 	}
 	return proved, nil

@@ -108,6 +108,8 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 	}
 	var err error
 	switch {
+	case isUnlistedBeside(old, r):
+		err = f.putAside(old, "a certificate that the recovery order had no room to judge")
 	case isVoidBeside(old, r):
 		err = f.putAside(old, "a certificate that a recovery has given up")
 	case !isValidOn(old, r) || old.Certificate.Checkpoint == r.Certificate.Checkpoint:
@@ -147,6 +149,15 @@ func isValidOn(r, sound *receipt.Receipt) bool {
 	whole.Lineage = r.Lineage.CompletedBy(sound.Lineage)
 	_, err := receipt.Verify(&whole, sound.Lineage.ID())
 	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) || errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrNeedsReceipt) // what cannot be judged is kept
+}
+
+// isUnlistedBeside tells whether the recovery order on which another receipt rests gives no verdict on a receipt.
+func isUnlistedBeside(r, sound *receipt.Receipt) bool {
+	trust, err := receipt.NewTrust(sound.Lineage.ID(), sound.Lineage)
+	if err == nil {
+		_, err = trust.Verify(r)
+	}
+	return errors.Is(err, receipt.ErrNeedsReceipt)
 }
 
 // isVoidBeside tells whether the recovery order on which another receipt rests has given up a receipt's certificate.

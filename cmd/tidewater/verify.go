@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -180,8 +181,21 @@ func readAnchorAndExport(genesis *trusted, anchorPath, ledger string) (v *verifi
 	return v, noVerdict(err)
 }
 
+// historyAt returns what the export, or a later anchor and its proof, show of the present history at a certificate's size.
+func (v *verification) historyAt(c *entry.Certificate) receipt.History {
+	return func(size uint64) (merkle.Hash, error) {
+		switch {
+		case v.export != nil && size <= v.export.Size():
+			return merkle.Root(v.export, size)
+		case v.anchor != nil && size <= v.anchor.Certificate.Size && size == c.Size:
+			return c.Root, v.anchor.Admits(c.Checkpoint, v.proof)
+		}
+		return merkle.Hash{}, audit.ErrNotHeld
+	}
+}
+
 func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
-	proved, err := v.trust.Verify(r)
+	proved, err := v.trust.VerifyIn(r, v.historyAt(r.Certificate))
 	switch {
 	case v.voidEvidence != nil && !errors.Is(err, receipt.ErrVoid):
 		return nil, v.voidEvidence
