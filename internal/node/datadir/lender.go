@@ -27,8 +27,10 @@ func (c Config) findLender(labels map[string]sighting) (lender, error) {
 	if !found.labelled() {
 		found = labels[rootPart]
 	}
-	// Every release has left a label or a mark beside its log, so only a copy can have neither.
-	if !labels[ledgerPart].present && !labels[rootPart].present && ledger.HoldsLog(c.FS, c.LedgerDir()) {
+	// Every release has left a label or a mark in the data folder, and one that leaves a label there has labelled the log first.
+	// So a log that lacks those is a copy, and the folder's own label says nothing of it.
+	copied := !labels[rootPart].present || found.Node == c.Node && found.Lender.Node == "" && found.labelled()
+	if !labels[ledgerPart].present && copied && ledger.HoldsLog(c.FS, c.LedgerDir()) {
 		found.label = label{Node: UnknownLender, Part: rootPart}
 	}
 	if !found.labelled() || found.Node == c.Node && found.Lender.Node == "" {

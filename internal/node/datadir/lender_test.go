@@ -44,4 +44,8 @@ func TestALogStaysAnotherNodesUntilThisNodeHasStampedIt(t *testing.T) {
 	open("n1", datadir.UnknownLender)
 	open("n1", datadir.UnknownLender, platform.Stamp{Start: 1<<40 + 1, Sync: 1})
 	open("n1", "")
+
+	must(t, os.Remove(filepath.Join(c.LedgerDir(), "ledger-id"))) // The data folder's own label says nothing of a log that was copied in.
+	open("n1", datadir.UnknownLender)
+	open("n1", datadir.UnknownLender)
 }
