@@ -18,3 +18,6 @@ A node that keeps everything has no such limit, since a disk that is nine tenths
 **Test.** `TestAnExportDoesNotFillADiskThatHasNoRoomForTheHistory` failed before the fix.
 
 **Cost.** `node fill` may leave holes on a small disk, and says so. A running node with the link goes on as it drops packs.
+
+**Not explained.** The move held in ten runs of ten on real nodes. In one, the last pack took a minute where the whole move usually takes 4 s. Another ended with 36 MiB less free room.
+Neither kept its logs, and neither showed again in the eight runs that printed more of them.
