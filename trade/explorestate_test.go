@@ -13,9 +13,10 @@ type state struct {
 	rows  [rowCount]string
 	ticks uint8
 	members
-	paid     [2]uint8 // for each bill, the credits that have paid against it
-	accepted [2]uint8 // for each credit, the members that have accepted what is pending
-	refused  [4]uint8 // for each live drawing, the members that have refused it
+	paid     [2]uint8  // for each bill, the credits that have paid against it
+	accepted [2]uint8  // for each credit, the members that have accepted what is pending
+	refused  [4]uint8  // for each live drawing, the members that have refused it
+	heirs    [2]string // for each bill under a live drawing, the successor that has presented it from its own hands
 
 	bystanders string // the row that the last event left, until look takes it
 }
@@ -38,7 +39,8 @@ const notLapsed = 100
 func (s *state) now() entry.Time { return entry.Time(10 + 10*s.ticks) }
 
 func (s *state) Get(key []byte) []byte {
-	if key[0] == rules.InstructionPrefix || key[0] == rules.ReferencePrefix { // These worlds file nothing, and each reference counts as new.
+	// These worlds file nothing, and each reference counts as new.
+	if key[0] == rules.InstructionPrefix || key[0] == rules.FilingPrefix || key[0] == rules.ReferencePrefix {
 		return nil
 	}
 	if row := s.rows[rowOf(key)]; row != "" {

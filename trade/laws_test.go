@@ -18,6 +18,16 @@ const paidUnderVersion1 = 1 << 2
 // bit is a member's place in a set.
 func (x *explorer) bit(member string) uint8 { return 1 << (slices.Index(x.members, member) + 1) >> 1 }
 
+// presentsAsSuccessor tells whether a move is what version 5 has added: the successor of a beneficiary that has left
+// presents, in that name, a bill which it holds in its own for the same customer.
+func (v *view) presentsAsSuccessor(m move, b Bill) bool {
+	if m.Op != OpPresent || m.who != v.left || m.signer != v.successor {
+		return false
+	}
+	owner := v.credits[(m.row-drawingRow)/2].Beneficiary
+	return m.who == owner.Member && b.Holder == Party{Member: m.signer, Customer: owner.Customer}
+}
+
 // judgeEvent holds one saved event to the laws, and notes in after what later laws must know of it.
 func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must law) {
 	named := func(member string) bool { // which is all that tells a member under version 2, short of reading the bill's past
@@ -54,8 +64,14 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
 		ofOffer := OpTake <= m.Op && m.Op <= OpUnwind
-		// From version 5 a presented bill may lie with a successor of the presenter. The row for feeds tells that one.
-		inherited := m.row >= drawingRow && after.drawings[m.row-drawingRow].Presenter != b.Holder.Member
+		bySuccessor := before.presentsAsSuccessor(m, b)
+		if bySuccessor {
+			after.heirs[i] = m.signer
+		} else if a.Credit == "" {
+			after.heirs[i] = ""
+		}
+		// Only the row for feeds tells that successor of its drawing's events.
+		inherited := bySuccessor || before.heirs[i] != "" && b.Credit == m.Document && b.Drawing == m.Drawing
 		passes := x.judgeOffer(b, a, m, before.left, must)
 		must(told(b.Offer.To.Member) && told(a.Offer.To.Member), "the recipient of an offer is not told of: "+OpName(m.Op))
 		must((named(a.Holder.Member) || ofOffer && !passes || inherited && a.Holder == b.Holder) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
@@ -85,7 +101,6 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		must(!b.Pledged || byHolder && (m.Op == OpRelease || a.Pledged && a.Holder == b.Holder && a.State == Active && a.Credit == ""), "a pledge does not hold")
 		if m.Op == OpPresent {
 			owner := before.credits[(m.row-drawingRow)/2].Beneficiary
-			bySuccessor := m.who == owner.Member && m.who == before.left && b.Holder == Party{Member: before.successor, Customer: owner.Customer}
 			must(bySuccessor || byHolder && (b.Holder == owner || b.Holder.Customer == ""), "a bill that is held for one customer draws the credit of another")
 		}
 		if paidFor {

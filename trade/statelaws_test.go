@@ -60,8 +60,11 @@ func (x *explorer) judgeState(v *view, n *node, must law) {
 			if j := slices.Index(billIDs, named.ID); d.Live() {
 				b := v.bills[j]
 				locks[j]++
-				inherited := d.Presenter == v.left && v.successor != "" && d.Presenter == c.Beneficiary.Member && b.Holder.Customer == c.Beneficiary.Customer
-				must(b.Credit == d.Credit && b.Drawing == d.Number && b.State == Active && (b.Holder.Member == d.Presenter || inherited), "a live drawing loses its bill")
+				stays := b.Holder.Member == d.Presenter
+				if v.heirs[j] != "" {
+					stays = d.Presenter == v.left && b.Holder == Party{Member: v.heirs[j], Customer: c.Beneficiary.Customer}
+				}
+				must(b.Credit == d.Credit && b.Drawing == d.Number && b.State == Active && stays, "a live drawing loses its bill")
 			}
 		}
 	}
