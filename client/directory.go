@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/wake"
@@ -152,14 +151,14 @@ func (w *network) verify(reply *protocol.DirectoryReply) (*governance.Directory,
 // writeCache stores the newest directory in a profile, with the whole lineage.
 func (w *network) writeCache(p *Profile) error {
 	w.mu.Lock()
-	proof := w.proof
+	proof, replace := w.proof, w.replaceFile
 	w.mu.Unlock()
 	if proof == nil {
 		return nil
 	}
 	whole := *proof
 	whole.Links = w.links()
-	return files.Replace(p.path(cacheFile), protocol.JSON(&whole), 0o644)
+	return replace(p.path(cacheFile), protocol.JSON(&whole), 0o644)
 }
 
 // storeDirectory brings the profile's directory up to date.

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"os"
+	"sync"
+
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/receipt"
@@ -18,6 +21,20 @@ func (c *Client) OpenCalls() (count int) {
 		}
 	}
 	return count
+}
+
+// HangCache makes each write of the directory to the profile wait until it is released. hung is closed once one does.
+func (c *Client) HangCache() (hung <-chan struct{}, release func()) {
+	begun, released := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(begun) })
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	c.network.replaceFile = func(string, []byte, os.FileMode) error {
+		begin()
+		<-released
+		return os.ErrDeadlineExceeded
+	}
+	return begun, func() { close(released) }
 }
 
 // IsLost tells whether an error is that of an accepted loss.

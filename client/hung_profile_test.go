@@ -65,6 +65,40 @@ func TestRepliesAreReadWhileTheSessionIsBeingStored(t *testing.T) {
 	}
 }
 
+func TestAChangeOfNodesWhileTheProfileHangs(t *testing.T) {
+	const patience = 2 * time.Second
+	dir := t.TempDir()
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		c := f.open(dir, client.Options{})
+		must(c.AwaitLeader(patiently(t)))
+		hung, release := c.HangCache()
+		defer release()
+		for _, name := range []string{"n4", "n7"} { // The second change comes while the first is being stored.
+			f.change(func() { f.replaceNodes("a:1", "b:1", "c:1") })
+			time.Sleep(patience)
+			if _, listed := c.KnownDirectory().Node(name); !listed {
+				t.Fatalf("it does not know %s after %v", name, patience)
+			}
+			select {
+			case <-hung:
+			default:
+				t.Fatal("no write of the directory hangs")
+			}
+		}
+		closed := make(chan error, 1)
+		go func() { closed <- c.Close() }()
+		select {
+		case err := <-closed:
+			if err != nil {
+				t.Errorf("Close gives %v", err)
+			}
+		case <-time.After(patience + time.Nanosecond):
+			t.Errorf("Close has not returned after %v", patience)
+		}
+	})
+}
+
 func TestCallsWhileTheProfileHangs(t *testing.T) {
 	t.Parallel()
 	f, dir := newFakes(t), must(os.MkdirTemp("", "hung-profile")) //nolint:usetesting // What is freed at the end may write while it is removed.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -40,6 +42,7 @@ type network struct {
 	staysUntil        time.Duration    // see staysWith
 	race              race
 	detours           detours
+	replaceFile       func(path string, content []byte, mode os.FileMode) error // stores the directory
 
 	retake    retake
 	following chan struct{} // full while a directory that a node has named is being fetched
@@ -48,6 +51,7 @@ type network struct {
 
 func (w *network) start(c *Client, cache []byte) {
 	w.client, w.nodes, w.following = c, map[string]*node{}, make(chan struct{}, 1)
+	w.replaceFile = files.Replace
 	w.changed.Store(new(make(chan struct{})))
 	directory, position := w.loadCache(cache)
 	w.mu.Lock()

@@ -22,6 +22,7 @@ era, taking up an order, `AsAttempt`, `AddProfile`, `AdoptKeys`, rotations, and 
 Functions that only edit a folder and have no client, such as `LoadProfile` and `EditSettings`, wait as any file operation does.
 
 **Test.** `TestCallsWhileTheProfileHangs` puts pipes in place of the profile's files. It hangs on the old code. A pipe cannot hang `network.json` itself, whose temporary name is random.
+So `TestAChangeOfNodesWhileTheProfileHangs` hangs that write through a hook. The client must learn of the next nodes unasked within 2 s, and close within 2 s. An independent reader found that the fix had dropped those demands.
 A real gateway also ran with its profile on a FUSE share whose server was stopped. Its 19 kinds of read were answered, its writes got 503 since its log was there too, and `/readyz` said so.
 No call took over 2.1 s. On SIGTERM it finished and reported the session as not stored, but its process lingered until the share came back, most likely in the kernel's closing of the log.
 
