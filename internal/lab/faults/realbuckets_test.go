@@ -42,41 +42,92 @@ func TestRealBuckets(t *testing.T) {
 		t.Error("a part of the run did nothing")
 	}
 	known.Bug(t, "repeat-awaits-dead-buckets", func() error {
-		switch broken := report.Broken(); {
-		case len(report.Violations) == 0:
+		if len(report.Violations) == 0 {
 			return nil
-		case slices.Equal(broken, []check.Promise{check.TwoSeconds}) && onlyRepeatsWereLate(t, config.Dir):
-			return known.Symptom("a repeat waited %v", report.WorstAbleWait)
-		default:
-			showLogs(t, config.Dir)
-			return fmt.Errorf("the run broke %v", broken)
 		}
+		evidence, err := record.Load(filepath.Join(config.Dir, recordFile))
+		if err == nil {
+			err = onlyRepeatsWereLate(evidence, report.Broken())
+		}
+		if err != nil {
+			showLogs(t, config.Dir)
+			return err
+		}
+		return known.Symptom("a repeat waited %v", report.WorstAbleWait)
 	})
 }
 
-// onlyRepeatsWereLate tells whether each wait past the bound is the known issue. While the buckets failed, a node said that it could
-// not read the entry which the write had met. And the write made no entry: it had its receipt before it was sent again, or was refused.
-func onlyRepeatsWereLate(t *testing.T, dir string) bool {
-	evidence, err := record.Load(filepath.Join(dir, recordFile))
-	if err != nil {
-		t.Fatal(err)
+// onlyRepeatsWereLate returns nil if the known issue explains all that a run has broken.
+func onlyRepeatsWereLate(r *record.Record, broken []check.Promise) error {
+	if len(r.Incidents) > 0 || !slices.Equal(broken, []check.Promise{check.TwoSeconds}) {
+		return fmt.Errorf("the run broke %v, with the incidents %v", broken, r.Incidents)
 	}
-	for _, w := range evidence.Writes {
-		savedBefore := func(first record.Write) bool {
-			return first.ID == w.ID && first.Result == record.Saved && first.Return < w.Call && first.Position == w.Position
-		}
-		met := func(f record.Fault) bool { return f.Kind == "bad-bucket" && f.From < w.Return && w.Call < f.To }
-		unread := func(a record.Attempt) bool {
-			return strings.Contains(a.Answer, protocol.RuleNoHistory) || strings.Contains(a.Answer, protocol.RuleRepeatWaits)
-		}
+	for _, w := range r.Writes {
 		if w.Return.Sub(w.Call) <= check.Bound {
 			continue
 		}
-		madeNoEntry := w.Result == record.Refused || w.Result == record.Saved && slices.ContainsFunc(evidence.Writes, savedBefore)
-		if !madeNoEntry || !slices.ContainsFunc(w.Attempts, unread) || !slices.ContainsFunc(evidence.Faults, met) {
-			t.Logf("the write that was sent at %v is no such repeat, and waited %v", w.Call, w.Return.Sub(w.Call))
+		savedBefore := func(first record.Write) bool {
+			return first.ID == w.ID && first.Result == record.Saved && first.Return < w.Call && first.Position == w.Position
+		}
+		madeNoEntry := w.Result == record.Refused || w.Result == record.Saved && slices.ContainsFunc(r.Writes, savedBefore)
+		if !madeNoEntry || !slices.ContainsFunc(r.Faults, func(f record.Fault) bool { return awaitedBuckets(w, f) }) {
+			return fmt.Errorf("the write sent at %v was %v after %v, with the faults %v and the attempts %v", w.Call, w.Result, w.Return.Sub(w.Call), r.Faults, w.Attempts)
+		}
+	}
+	return nil
+}
+
+// awaitedBuckets tells whether a fault of the buckets explains all of a write's wait. Most nodes must have said that they cannot read
+// the entry which it has met. Each such answer starts the bound anew, but from no later than the buckets' return.
+func awaitedBuckets(w record.Write, f record.Fault) bool {
+	moments, nodes := []record.Instant{w.Call, w.Return}, map[string]bool{}
+	for _, a := range w.Attempts {
+		unread := strings.Contains(a.Answer, protocol.RuleNoHistory) || strings.Contains(a.Answer, protocol.RuleRepeatWaits)
+		if unread && f.From < a.Ended {
+			moments, nodes[a.Node] = append(moments, min(a.Ended, f.To)), true
+		}
+	}
+	slices.Sort(moments)
+	for i := range len(moments) - 1 {
+		if moments[i+1].Sub(moments[i]) > check.Bound {
 			return false
 		}
 	}
-	return true
+	return f.Kind == "bad-bucket" && len(nodes) > len(f.Nodes)/2
+}
+
+func TestWhatDeadBucketsExcuse(t *testing.T) {
+	const second = record.Instant(time.Second)
+	judge := func(change func(*record.Record, *record.Write)) error {
+		r := &record.Record{
+			Faults: []record.Fault{{Kind: "bad-bucket", From: 10 * second, To: 20 * second, Nodes: []string{"n1", "n2", "n3"}}},
+			Writes: []record.Write{{Result: record.Saved, Return: second}, {Result: record.Saved, Call: 11 * second, Return: 22 * second}},
+		}
+		repeat := &r.Writes[1]
+		for i := 12; i < 22; i++ {
+			repeat.Attempts = append(repeat.Attempts, record.Attempt{Node: r.Faults[0].Nodes[i%3], Ended: record.Instant(i) * second, Answer: protocol.RuleNoHistory})
+		}
+		change(r, repeat)
+		return onlyRepeatsWereLate(r, []check.Promise{check.TwoSeconds})
+	}
+	if err := judge(func(*record.Record, *record.Write) {}); err != nil {
+		t.Errorf("the known issue is not excused: %v", err)
+	}
+	for name, change := range map[string]func(*record.Record, *record.Write){
+		"a wait after the buckets' return": func(r *record.Record, _ *record.Write) { r.Faults[0].To-- },
+		"a wait before their failure":      func(r *record.Record, _ *record.Write) { r.Faults[0].From = 14 * second },
+		"a silence":                        func(_ *record.Record, w *record.Write) { w.Attempts = slices.Delete(w.Attempts, 3, 5) },
+		"a new entry":                      func(_ *record.Record, w *record.Write) { w.Position++ },
+		"another fault":                    func(r *record.Record, _ *record.Write) { r.Faults[0].Kind = "kill" },
+		"another late answer":              func(r *record.Record, _ *record.Write) { r.Incidents = []record.Incident{{Late: true}} },
+		"one node's word": func(_ *record.Record, w *record.Write) {
+			for i := range w.Attempts {
+				w.Attempts[i].Node = "n1"
+			}
+		},
+	} {
+		if judge(change) == nil {
+			t.Errorf("%s is excused", name)
+		}
+	}
 }

@@ -12,7 +12,8 @@ In one of eight later runs, a write that conflicted with an old entry waited as 
 
 **Why it is open.** No node can give a receipt for an entry of which no copy can be read. The call could end sooner as "unknown", but that is no receipt either, and its caller's timeout already does it.
 
-**Test.** `TestRealBuckets` plays the scenario as it first failed, with the expected failure `repeat-awaits-dead-buckets`. That excuses only such repeats and conflicts. Any other late write, and any other broken promise, fails the test.
+**Test.** `TestRealBuckets` plays the scenario as it first failed, with the expected failure `repeat-awaits-dead-buckets`. That excuses a repeat or conflict only if most nodes said that they could not read its entry, it never went 2 s without such an answer, and it ended within 2 s of the buckets' return.
+Any other late answer, and any other broken promise, fails the test. `TestWhatDeadBucketsExcuse` holds the excuse to that. At first one node's word excused a wait of any length, as an independent reader found.
 
 **Under load.** Two rounds at 1,000 writes a second had no lost write and no wrong answer. Only repeats and refusals were late, and the most memory seen was 441 MiB.
 That run also broke `recovers`: a node whose bucket had lost 280 of the scenario's tiny packs took 106 s to become whole, and the suite allows 90. Why it refills under three packs a second was not measured.
