@@ -118,11 +118,11 @@ type Client struct {
 // Open loads the profile in dir and starts to connect. It does not wait for the network. If the key that it
 // connects with cannot sign, the error is NotNow, with RuleCannotSign.
 func Open(dir string, options Options) (*Client, error) {
-	disk := newProfileDisk(context.Background(), dir, options)
-	profile, err := onDisk(disk.life, disk, func() (*Profile, error) { return loadProfile(dir, options) })
+	profile, err := LoadProfileWith(dir, options)
 	if err != nil {
 		return nil, err
 	}
+	disk := newProfileDisk(context.Background(), dir, options)
 	genesis, err := onDisk(disk.life, disk, func() (*governance.Genesis, error) { return governance.ReadGenesis(profile.path(GenesisFile)) })
 	if err != nil {
 		return nil, err

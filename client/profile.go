@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -104,6 +105,12 @@ func LoadProfile(dir string) (*Profile, error) { return loadProfile(dir, Options
 // LoadGoverningProfile is LoadProfile for work under the governance key. It leaves WriterKey nil if that file is lost.
 func LoadGoverningProfile(dir string) (*Profile, error) {
 	return loadProfile(dir, Options{Governing: true})
+}
+
+// LoadProfileWith reads a profile as Open does. If its disk has not answered after options.Timeout, and at least 10 s, the error is NotNow.
+func LoadProfileWith(dir string, options Options) (*Profile, error) {
+	disk := newProfileDisk(context.Background(), dir, options)
+	return onDisk(disk.life, disk, func() (*Profile, error) { return loadProfile(dir, options) })
 }
 
 func loadSettings(dir string) (*Profile, error) {

@@ -41,18 +41,19 @@ func (a *app) connectedWith(options client.Options, run connectedFunc) runFunc {
 func (a *app) governing(run connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
 		_, err := a.governingProfile()
+		if client.ResultOf(err) == client.NotNow { // The key may well be there.
+			return err
+		}
 		return a.connectedWith(client.Options{Governing: err == nil}, run)(cmd, args)
 	}
 }
 
 // governingProfile returns the profile that --as names, if that has its governance key.
 func (a *app) governingProfile() (*client.Profile, error) {
-	dir, err := a.profile()
-	if err != nil {
+	profile, err := a.loadProfileWith(client.Options{Governing: true})
+	if client.ResultOf(err) == client.NotNow {
 		return nil, err
-	}
-	profile, err := client.LoadGoverningProfile(dir)
-	if err == nil {
+	} else if err == nil {
 		err = founding.CheckGovernanceKey(profile)
 	}
 	if err != nil {
@@ -115,12 +116,15 @@ func describeRecovery(r client.Recovery) string {
 		onlyIf(r.PastBase, " Its session had seen "+seen+": check your last receipts with 'tidewater verify', and make the void writes again.")
 }
 
-func (a *app) loadProfile() (*client.Profile, error) {
+func (a *app) loadProfile() (*client.Profile, error) { return a.loadProfileWith(client.Options{}) }
+
+func (a *app) loadProfileWith(options client.Options) (*client.Profile, error) {
 	dir, err := a.profile()
 	if err != nil {
 		return nil, err
 	}
-	return client.LoadProfile(dir)
+	options.Timeout = a.timeout
+	return client.LoadProfileWith(dir, options)
 }
 
 // reading gives a command the flags of every read, and runs it with a client, within --timeout.

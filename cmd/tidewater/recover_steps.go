@@ -157,7 +157,7 @@ func (a *app) reviewPlan(ctx context.Context, path string, signer *recovery.Sign
 	if err != nil {
 		return nil, nil, err
 	}
-	if signer.Profile, err = client.LoadGoverningProfile(dir); err != nil {
+	if signer.Profile, err = a.loadProfileWith(client.Options{Governing: true}); err != nil {
 		return nil, nil, err
 	}
 	if signer.Genesis, err = governance.ReadGenesis(filepath.Join(dir, client.GenesisFile)); err != nil {
