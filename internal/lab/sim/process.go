@@ -68,10 +68,13 @@ var threeThatAgree = map[string]entry.Time{"bank1": 0, "bank2": 0, "bank3": 0}
 
 func (w *world) clockOf(p *process) replica.Now {
 	now := replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
-	if w.membersTellTime || slices.Contains(w.membersReach, p.id+1) {
+	if len(w.gateways) > 0 {
+		now.Members, now.MemberLeads = w.heardFromGateways(p)
+		now.OwnerAlone = len(now.MemberLeads) == 1
+	} else if w.membersTellTime || slices.Contains(w.membersReach, p.id+1) {
 		now.Members, now.OwnerAlone = epoch.Add(w.now+w.membersSkew), w.ownerAlone
 		if now.MemberLeads = w.memberLeads; w.ownerAlone {
-			now.MemberLeads = map[string]entry.Time{w.consortium.Node(p.name).Admission.Report.Owner: 0}
+			now.MemberLeads = map[string]entry.Time{w.ownerOf(p.name): 0}
 		} else if w.memberLeads == nil {
 			now.MemberLeads = threeThatAgree
 		}

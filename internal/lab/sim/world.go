@@ -118,6 +118,7 @@ type world struct {
 	ownerAlone      bool  // a node hears only the member that owns it
 	membersSkew     time.Duration
 	memberLeads     map[string]entry.Time // of those that a node hears, or nil for three that agree
+	gateways        []gateway             // if there are any, only they tell the time
 
 	trace       io.Writer
 	counts      map[string]int

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // Limits on a message. Its size in bytes is the transport's to bound.
@@ -75,6 +76,9 @@ func (m *Message) Append(b []byte) []byte {
 		}
 		b = appendBools(appendUints(b, m.Size, second, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
 		b = appendNames(appendBools(append(b, m.Nonce[:]...), m.Sound), m.Near)
+		if m.Kind == KindPing && m.Traits.has(Named) {
+			b = entry.AppendTime(appendNames(b, m.Heard), max(m.OwnerClock, 0))
+		}
 	}
 	return m.appendProved(b)
 }
@@ -202,6 +206,9 @@ func Decode(b []byte) (*Message, error) {
 		}
 		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
 		m.Near = readNames(&r)
+		if m.Kind == KindPing && m.Traits.has(Named) {
+			m.Heard, m.OwnerClock = readNamesUpTo(&r, governance.MaxMembers), r.Time()
+		}
 	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot, KindOust:
 	default:
 		r.Failf("%v", m.Kind)
@@ -231,8 +238,10 @@ func appendNames(b []byte, names []string) []byte {
 	return b
 }
 
-func readNames(r *entry.Reader) (names []string) {
-	for range r.Count(3 * entry.MaxVoters) {
+func readNames(r *entry.Reader) []string { return readNamesUpTo(r, 3*entry.MaxVoters) }
+
+func readNamesUpTo(r *entry.Reader, most int) (names []string) {
+	for range r.Count(most) {
 		names = append(names, string(r.Bytes(entry.MaxNameLength)))
 	}
 	return names

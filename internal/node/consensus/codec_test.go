@@ -53,6 +53,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAskRead, Ticket: 1, Nonce: nonce},
 		{Kind: KindAskRead, Ticket: 1, Deadline: 1 << 40},
 		{Kind: KindPing, Members: 1 << 40},
+		{Kind: KindPing, Traits: Said | Named, Members: 1 << 40, Heard: []string{"bank1", "bank2"}, OwnerClock: 1 << 39},
 		{Kind: KindReadIndex, Ticket: 1, Size: 2, Nonce: nonce},
 		{Kind: KindAskSnapshot},
 		{Kind: KindAck, Traits: Said | Fetching, Size: 2},

@@ -46,6 +46,7 @@ type dater struct {
 	members       entry.Time   // the offset of their clocks; see weighMembers
 	membersHeard  bool
 	toldMembers   Traits // what its last pings said of the members' time
+	toldHeard     int    // and how many members they named
 }
 
 // leap is the wait before ledger time crosses a long pause. Every node counts it, so that a new leader need not begin anew.

@@ -41,8 +41,8 @@ func (c *Core) ping() {
 	if roster.Target != nil && roster.DecidedAt != c.pingedFor { // a transition waits for the answers
 		c.pingAt, c.pingedFor = c.clock.now, roster.DecidedAt
 	}
-	if heard := c.dater.membersTraits(); heard != c.dater.toldMembers {
-		c.pingAt, c.dater.toldMembers = c.clock.now, heard
+	if traits, heard := c.dater.membersTraits(), len(c.clock.reading.MemberLeads); traits != c.dater.toldMembers || heard != c.dater.toldHeard {
+		c.pingAt, c.dater.toldMembers, c.dater.toldHeard = c.clock.now, traits, heard
 	}
 	if !c.clock.due(c.pingAt) {
 		c.timeLeader()
@@ -68,10 +68,14 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
 	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts) | c.dater.membersTraits()
-	c.send(name, &Message{
+	ping := &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
 		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dater.medianToTell(), Starting: c.starting(),
-	})
+	}
+	if ping.Members != 0 && l.release.Supports >= namedSince {
+		c.dater.nameMembers(ping)
+	}
+	c.send(name, ping)
 }
 
 func (c *Core) onPong(from string, m *Message) {

@@ -134,6 +134,9 @@ type Message struct {
 	Sound      bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
 	Starting   bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
+	Heard      []string   // Ping, if it is Named: the members that have told the sender the time
+	OwnerClock entry.Time // and the clock of the one that owns the sender, or 0
+
 	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
 
 	Ballast []byte

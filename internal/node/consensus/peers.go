@@ -54,6 +54,8 @@ type link struct {
 	membersOffset entry.Time    // of the members' clocks, by its last ping that had them
 	membersUntil  time.Duration // the reading of Now.Elapsed at which that word ends
 	membersTraits Traits        // of that ping
+	membersNamed  []string      // in that ping
+	ownerOffset   entry.Time    // of the clock of its owner, if that is one of them
 }
 
 // longerBack is how much longer than usual the peer's last message was under way.

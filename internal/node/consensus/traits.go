@@ -31,6 +31,7 @@ const (
 	Disputes    Traits = Failed   // it has long refused its leader's entries
 	OfSeveral   Traits = SlowDisk // its members' time is the median of two members or more
 	OwnerAgrees Traits = Farther  // the clock of the member that owns it has reached that time
+	Named       Traits = Idle     // the ping has Heard and OwnerClock
 )
 
 // Proved is a trait of a vote, a pre-vote, a request for one, or a pong. The candidate's log needs an election

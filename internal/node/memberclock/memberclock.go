@@ -36,8 +36,7 @@ type Table struct {
 	median   atomic.Pointer[summary] // nil while too few members have spoken
 }
 
-// Note takes a member's clock. A lone member counts only if it owns the node, since it could otherwise
-// hold every voter's clock back after an outage, and so make use of a credit that has expired.
+// Note takes a member's clock.
 func (t *Table) Note(member string, clock entry.Time, owner string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -47,21 +46,29 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 	}
 	t.byMember[member] = reading{now, clock}
 	maps.DeleteFunc(t.byMember, func(_ string, r reading) bool { return now.Sub(r.taken) > keptFor })
-	if len(t.byMember) == 1 && member != owner {
-		t.median.Store(nil)
-		return
-	}
-	var clocks []entry.Time
-	for _, r := range t.byMember {
-		clocks = append(clocks, r.at(now))
-	}
-	slices.Sort(clocks)
-	// Of two in the middle the later counts, so that no one member holds time back.
-	s := summary{reading{now, clocks[len(clocks)/2]}, map[string]entry.Time{}}
+	clocks := map[string]entry.Time{}
 	for name, r := range t.byMember {
-		s.leads[name] = r.at(now) - s.clock
+		clocks[name] = r.at(now)
 	}
-	t.median.Store(&s)
+	if median, leads := Weigh(clocks, owner); leads != nil {
+		t.median.Store(&summary{reading{now, median}, leads})
+	} else {
+		t.median.Store(nil)
+	}
+}
+
+// Weigh returns the median of the members' clocks and how far each is ahead of it, or nothing if they are too few. A lone member counts
+// only if it owns the node, since it could otherwise hold every voter's clock back after an outage, and so use a credit that has expired.
+func Weigh(clocks map[string]entry.Time, owner string) (median entry.Time, leads map[string]entry.Time) {
+	if _, spoke := clocks[owner]; len(clocks) < 2 && !spoke {
+		return 0, nil
+	}
+	// Of two in the middle the later counts, so that no one member holds time back.
+	median, leads = slices.Sorted(maps.Values(clocks))[len(clocks)/2], map[string]entry.Time{}
+	for name, clock := range clocks {
+		leads[name] = clock - median
+	}
+	return median, leads
 }
 
 // Median returns the members' time at a moment, or 0 if it is not known. With it comes how far each member's clock is
