@@ -235,6 +235,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The later fixes to recovery, tested on real processes](checks/later-recovery-fixes-tested.md) | Joined states, lists of signers, late marks and deep tails, on real processes. |
 | [Slow devices, consents and successors, tested from outside](checks/device-and-trade-fixes-tested.md) | Hung profiles, HSMs, successors and consents. |
 | [Buckets, stand-in exports and changed fault tests](checks/later-storage-fixes-tested.md) | Shared keys, failing buckets and credentials, and a reading of changed fault tests. |
+| [Ledger time and the last changes to the write path, tested](checks/time-and-path-fixes-tested.md) | Ledger time, links, detours and repeats, with a record under faults. |
 
 ## Measurements
 
