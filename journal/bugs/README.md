@@ -65,6 +65,11 @@ Elections, replication, changes of the voters and ledger time.
 - [A dishonest leader moved ledger time ahead without limit, once an honest voter had restarted](consensus/core6-liar-ratchets-time.md)
 - [A dishonest leader put half of the voters in a term that the others ignored](consensus/core6-liar-splits-terms.md)
 - [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)
+- [One fast gateway outweighs right members that own no majority of the voters (open)](consensus/fast-gateway-outweighs-few-members.md)
+- [Beside a gateway that is seconds fast, one slow voter backdates writes (open)](consensus/path6-fast-gateway-silences-members.md)
+- [One fast gateway outweighed eleven right members, and ledger time leapt](consensus/path6-one-gateway-outweighs-members.md)
+- [Two slow gateways backdate writes after an outage (open)](consensus/path6-two-slow-gateways-revive-offer.md)
+- [The bound on a dishonest leader's tail made honest leaders turn most writes away](consensus/tail-bound-starved-narrow-lines.md)
 
 ## Links
 
@@ -208,6 +213,12 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [An export gives up when the nodes have narrow lines to their buckets](storage/sto6-export-fails-on-narrow-line.md)
 - [A restart makes a node forget that it shares its access key](storage/sto6-restart-forgets-shared-key.md)
 - [A node was ready before it had its snapshot from after a loss](storage/ops6-ready-before-snapshot.md)
+- [An export can still give up on lines to buckets of under 1 Mbit/s](storage/export-fails-under-a-megabit.md)
+- [A node drops its packs before it has heard that another has its key](storage/shared-key-unheard.md)
+- [A pack that the node may not open can still stop its start](storage/sto6-denied-pack-stops-start.md)
+- [A linked export fills the disk of a node with a bucket, and the node stops](storage/sto6-export-fills-the-disk.md)
+- [`node fill` reports success though the bucket cannot give its packs](storage/sto6-fill-trusts-one-byte.md)
+- [Separate servers with the same local name count as one account](storage/sto6-own-servers-called-one.md)
 
 ## Disks
 
@@ -244,6 +255,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [A young joiner that loses its log counts as an empty disk](disks/young-voter-without-log.md)
 - [An operator could vouch for a copy of another node's disk, and a saved write was lost](disks/ops4-vouch-takes-another-nodes-disk.md)
 - [An operator could vouch for another node's disk if the copy lacked its labels](disks/vouch-takes-unlabelled-copy.md)
+- [An operator could vouch for another node's unlabelled log if the data folder had kept its label](disks/rcv6-vouch-takes-unlabelled-log-folder.md)
 
 ## Recovery
 
@@ -300,6 +312,12 @@ Plans and orders after a lost majority, and the history that those make void.
 - [The manual's backup restored nothing past an accepted loss](recovery/ops6-manual-backup-lacks-snapshot.md)
 - [Recovered nodes refused a release that the members had accepted](recovery/ops6-recovered-nodes-refuse-accepted-release.md)
 - [A release that was accepted with another number could not recover its ledger](recovery/ops6-wrong-supports-blocks-recovery.md)
+- [A cursor on a dropped side of a fork passed if both sides were equally long](recovery/rcv6-cursor-on-equal-fork-passes.md)
+- [Deep in an order's tail, an export neither exposed a false receipt nor confirmed a true one](recovery/rcv6-export-settles-no-deep-receipt.md)
+- [A backup whose packs were all void stopped a plan, with a false reason](recovery/rcv6-only-void-packs-refuse-plan.md)
+- [A plan dropped an installed order, and the writes that it had kept, with no objection](recovery/rcv6-plan-drops-installed-order-silently.md)
+- [A plan could not join states that were damaged in different tables, or in an index](recovery/rcv6-plan-joins-no-pages-of-two-tables.md)
+- [A sound export is called interrupted because of void bundles that an earlier run has left](recovery/rcv6-void-bundles-stay-in-export.md)
 
 ## Upgrades
 
@@ -405,6 +423,8 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A space after the PIN in its file cost one of the token's tries](client/space-after-pin-costs-a-try.md)
 - [A client whose nodes had all retired named no remedy](client/stranded-client-not-told-of-seeds.md)
 - [With a very slow HSM, `status` said that a sound network had lost its majority](client/dev6-slow-hsm-status-says-majority-down.md)
+- [Commands that govern waited without a bound for a profile's hung disk](client/dev6-governing-command-ignores-hung-disk.md)
+- [Commands that read a profile's files themselves wait while its disk hangs](client/profile-files-read-without-bound.md)
 
 ## Trade
 
@@ -669,6 +689,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [The console voted a member out on an old list of its bills](back-office/con5-vote-on-old-unfinished-business.md)
 - [A write was signed 50 s after its token had been removed](back-office/sdk5-removed-token-writes-on.md)
 - [A bulk issue kept every bill, receipt and result in memory](back-office/bulk-issue-holds-every-bill.md)
+- [A piped cursor that 0.4.0 ran last has no guard after a recovery](back-office/rcv6-old-pipes-mark-skips-new-events.md)
 
 ## Lab
 
@@ -692,3 +713,4 @@ The tests themselves.
 - [A test of a bucket's snapshot went on before the bucket had one](lab/bucket-test-took-archives-snapshot.md)
 - [Scenarios of damage passed although they had done no damage](lab/missed-flips-passed.md)
 - [The fault suite sent no write under dual control, and no offer](lab/suite-had-no-dual-control.md)
+- [Two laws of trade excused more than a successor's presentation](lab/laws-too-wide-for-successors.md)

@@ -102,6 +102,19 @@ func TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite(t *testing.T) {
 	playFewSeeds(t, runOnLines)
 }
 
+func TestALeaderKeepsANarrowLineBusy(t *testing.T) {
+	s := newStage(5, rand.New(rand.NewPCG(1, 2)), nil, func(w *weather) { w.machines = 5 })
+	s.leadOnLines()
+	s.runFor(3 * time.Second)
+	s.setPipes(lines.Quality{Width: 2 * lines.Mbit, Queue: 50 * ms})
+	s.runFor(2 * time.Second)
+	before := len(s.sent)
+	s.runFor(4 * time.Second)
+	if taken := len(s.sent) - before; taken < 100 {
+		t.Errorf("the leader has taken %d requests, and the line carries about 160", taken)
+	}
+}
+
 // Another voter's line passes its trial while the pipes are wide, and the leader's is late again by the time that is known.
 func TestPipesThatAreWideForAMomentCostNoElection(t *testing.T) {
 	effort.Medium(t)

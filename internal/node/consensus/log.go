@@ -69,12 +69,13 @@ type RootEnd struct {
 // checkpoint is an uncommitted root entry, and the signatures over the log that it ends.
 type checkpoint struct {
 	entry.Checkpoint
-	root   *entry.Root
-	roster *governance.Roster // names the sets that must sign, whatever has been appended since
-	bytes  uint64             // since the root entry before
-	at     time.Duration      // when it was appended here
-	own    *sig.Signature
-	tally  []tallied
+	root     *entry.Root
+	roster   *governance.Roster // names the sets that must sign, whatever has been appended since
+	bytes    uint64             // since the root entry before
+	appended uint64             // tail.appended as of this entry
+	at       time.Duration      // when it was appended here
+	own      *sig.Signature
+	tally    []tallied
 }
 
 // tail indexes the log past the commit point.
@@ -102,7 +103,7 @@ func (end RootEnd) checkpoint() *checkpoint {
 // add takes the root entry that ends the unrooted bytes.
 func (t *tail) add(end RootEnd, now time.Duration) {
 	p := end.checkpoint()
-	p.bytes, p.at = t.unrooted, now
+	p.bytes, p.appended, p.at = t.unrooted, t.appended, now
 	t.checkpoints, t.rooted, t.unrooted = append(t.checkpoints, p), t.bytes(), 0
 }
 

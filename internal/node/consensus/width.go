@@ -99,7 +99,7 @@ func (c *Core) roomAhead(p *progress) int {
 	if c.clock.since(max(owed.at, c.leading.beganAt)) > p.link.roundTrip+longestQueue {
 		return 0
 	}
-	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-int(t.appended-owed.bytes)) // the rest is parity and headers
+	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-int(t.appended-owed.appended)) // the rest is parity and headers
 }
 
 // laneFull tells whether a follower's next entries would only queue. They wait in the log instead, from where they can still
