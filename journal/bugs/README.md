@@ -70,6 +70,8 @@ Elections, replication, changes of the voters and ledger time.
 - [One fast gateway outweighed eleven right members, and ledger time leapt](consensus/path6-one-gateway-outweighs-members.md)
 - [Two slow gateways backdate writes after an outage (open)](consensus/path6-two-slow-gateways-revive-offer.md)
 - [The bound on a dishonest leader's tail made honest leaders turn most writes away](consensus/tail-bound-starved-narrow-lines.md)
+- [Right members that own no node can lift the hold on ledger time (open)](consensus/last6-more-right-members-leap-time.md)
+- [Beside a node of 0.4.0, two slow members of twelve backdated writes](consensus/last6-old-node-hides-right-members.md)
 
 ## Links
 

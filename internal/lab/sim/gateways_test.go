@@ -78,6 +78,29 @@ func TestSlowOwnersThatAreAMinorityBackdateNothing(t *testing.T) {
 	}
 }
 
+func TestSlowOwnersBesideAnOlderNodeBackdateNothing(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startPastTheGap(3)
+		last := s.node(1).release
+		last.Supports = 4
+		s.node(1).Greeted("n2", last) // so its pings are those of the last release
+		s.node(1).Greeted("n3", last)
+		right := append(guests(9, gap, 1), gateway{"everywhere", gap, nil})
+		lag := gap - s.stepWith(right, s.atOwnNodes(3, 0)[1:]...)
+		s.expect(lag == 0, "ledger time lags by %v", lag)
+	}, atVersion3)
+}
+
+func TestOneFastGatewayAgainstAllOwnersAndManyGuestsOfOneNode(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.startPastTheGap(4)
+		others := append(guests(7, 0, 1), gateway{"fast", gap, nil})
+		known.Bug(t, "last6-more-right-members-leap-time", func() error {
+			return known.Excess("the leap", s.stepWith(s.atOwnNodes(4, 0), others...), 0, gap)
+		})
+	})
+}
+
 // The nodes get the same messages in both stories, so whatever dates the second right makes the first leap.
 func TestTwoGatewaysAtEveryNodeAgainstAllVotersAndTheirOwners(t *testing.T) {
 	step := func(s *stage) time.Duration {

@@ -112,6 +112,8 @@ func (d *dater) ownClocks() (clocks map[string]entry.Time, connected int) {
 		l := d.peers.links[node.Name]
 		if l == nil || node.Role == governance.Retired || k.reading.Elapsed >= l.membersUntil {
 			continue
+		} else if !l.membersTraits.has(Named) { // It may speak for any number of members.
+			return nil, 0
 		}
 		for _, member := range l.membersNamed {
 			if named[member] = true; member == node.Owner {
