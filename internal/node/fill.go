@@ -25,7 +25,7 @@ func (n *node) openExport() (join.Export, error) {
 	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	export, err := audit.OpenUnder(dir, n.register.Installed())
+	export, err := audit.OpenForEntries(dir, n.register.Installed())
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 		return filled, err
 	}
 	defer func() { err = errors.Join(err, release()) }()
-	export, err := audit.OpenUnder(exportDir, n.register.Installed())
+	export, err := audit.OpenForEntries(exportDir, n.register.Installed())
 	if err != nil {
 		return filled, err
 	}

@@ -221,6 +221,8 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A linked export fills the disk of a node with a bucket, and the node stops](storage/sto6-export-fills-the-disk.md)
 - [`node fill` reports success though the bucket cannot give its packs](storage/sto6-fill-trusts-one-byte.md)
 - [Separate servers with the same local name count as one account](storage/sto6-own-servers-called-one.md)
+- [An export mended no lost bundle on a disk that was nine tenths full](storage/mend6-export-mends-no-bundle-at-ninety-percent.md)
+- [One start without credentials made another node forget a shared key](storage/mend6-keyless-start-clears-shared-key.md)
 
 ## Disks
 
@@ -320,6 +322,9 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A plan dropped an installed order, and the writes that it had kept, with no objection](recovery/rcv6-plan-drops-installed-order-silently.md)
 - [A plan could not join states that were damaged in different tables, or in an index](recovery/rcv6-plan-joins-no-pages-of-two-tables.md)
 - [A sound export is called interrupted because of void bundles that an earlier run has left](recovery/rcv6-void-bundles-stay-in-export.md)
+- [An export that had gone on under a replaced order filled no hole (partly open)](recovery/mend6-export-of-replaced-order-fills-nothing.md)
+- [A plan cannot pool the base of an earlier recovery (open)](recovery/mend6-plan-cannot-pool-earlier-base.md)
+- [The manual promised that recovered nodes of two releases work together](recovery/mend6-recovered-mixed-releases-halt.md)
 
 ## Upgrades
 

@@ -83,8 +83,10 @@ func TestSlowOwnersBesideAnOlderNodeBackdateNothing(t *testing.T) {
 		s.startPastTheGap(3)
 		last := s.node(1).release
 		last.Supports = 4
-		s.node(1).Greeted("n2", last) // so its pings are those of the last release
-		s.node(1).Greeted("n3", last)
+		for n := 2; n <= 3; n++ {
+			s.node(n).Greeted("n1", last)
+			s.node(1).Greeted(s.machine(n).name, last) // so that it names no members
+		}
 		right := append(guests(9, gap, 1), gateway{"everywhere", gap, nil})
 		lag := gap - s.stepWith(right, s.atOwnNodes(3, 0)[1:]...)
 		s.expect(lag == 0, "ledger time lags by %v", lag)

@@ -54,6 +54,20 @@ func OpenUnder(dir string, trust *receipt.Trust) (*Export, error) {
 	return open(dir, trust.ID(), trust.Lineage())
 }
 
+// OpenForEntries is OpenUnder for a caller that checks every entry against a tree of its own. So it also takes an export that has
+// gone on under a recovery order which the caller lacks.
+func OpenForEntries(dir string, trust *receipt.Trust) (*Export, error) {
+	export, err := OpenUnder(dir, trust)
+	if !errors.Is(err, receipt.ErrNeedsOrder) {
+		return export, err
+	}
+	anchor, err := ReadFile(filepath.Join(dir, AnchorFile), receipt.ParseAnchor)
+	if err != nil {
+		return nil, err
+	}
+	return openAt(dir, anchor, trust), nil
+}
+
 func open(dir string, id entry.ID, known receipt.Lineage) (*Export, error) {
 	anchor, err := ReadFile(filepath.Join(dir, AnchorFile), receipt.ParseAnchor)
 	if err != nil {

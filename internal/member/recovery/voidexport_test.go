@@ -1,11 +1,16 @@
 package recovery_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/receipt"
 )
 
 func TestAnExportPastAnEarlierBaseGivesItsKeptEntries(t *testing.T) {
@@ -35,4 +40,43 @@ func TestAnExportPastAnEarlierBaseGivesItsKeptEntries(t *testing.T) {
 	}
 	_, err = planFrom(export)
 	check(t, err, "--replaces")
+}
+
+func TestAnExportThatWentOnUnderAReplacedOrder(t *testing.T) {
+	h := newHistory(t, 30, cargo)
+	first, in, _ := h.recoverAt(20)
+	export := h.export(newPath(t), 20)
+	anchor := receipt.Anchor{Certificate: new(*h.certificates[20]), Lineage: in.Trust.Lineage()}
+	anchor.Certificate.Set = first.Set.Number
+	check(t, os.WriteFile(filepath.Join(export, audit.AnchorFile), anchor.Marshal(), 0o600), "")
+	if _, err := audit.OpenUnder(export, h.founding()); !errors.Is(err, receipt.ErrNeedsOrder) {
+		t.Fatalf("the export needs no order: %v", err)
+	}
+	must(must(audit.OpenForEntries(export, h.founding())).Entries(0, h.sizeAfter(20)))
+
+	known.Bug(t, "plan-takes-no-export-of-replaced-order", func() error {
+		d := h.inputs(otherVoters)
+		d.Earlier = []*recovery.Plan{first}
+		err := d.OpenPool(t.Context(), export)
+		if errors.Is(err, receipt.ErrNeedsOrder) {
+			return known.Symptom("%v", err)
+		} else if err == nil {
+			d.Pool.Close()
+		}
+		return err
+	})
+}
+
+func TestAPlanFromTheBaseOfAnEarlierOne(t *testing.T) {
+	h := newHistory(t, 30, cargo)
+	_, base := h.mustKeep(20, h.export(newPath(t), 20))
+	path := filepath.Join(t.TempDir(), recovery.BaseFile)
+	check(t, os.WriteFile(path, base, 0o600), "")
+	known.Bug(t, "mend6-plan-cannot-pool-earlier-base", func() error {
+		_, _, err := h.planFrom(t, h.export(newPath(t), 5), path)
+		if err != nil && strings.Contains(err.Error(), "no sound receipt or anchor") {
+			return known.Symptom("%v", err)
+		}
+		return err
+	})
 }

@@ -110,10 +110,13 @@ func (d *dater) ownClocks() (clocks map[string]entry.Time, connected int) {
 	}
 	for _, node := range d.log.Roster().Directory().Nodes {
 		l := d.peers.links[node.Name]
-		if l == nil || node.Role == governance.Retired || k.reading.Elapsed >= l.membersUntil {
+		switch {
+		case l == nil || node.Role == governance.Retired:
 			continue
-		} else if !l.membersTraits.has(Named) { // It may speak for any number of members.
+		case 0 < l.release.Supports && l.release.Supports < namedSince: // Any number of members may be connected there.
 			return nil, 0
+		case k.reading.Elapsed >= l.membersUntil:
+			continue
 		}
 		for _, member := range l.membersNamed {
 			if named[member] = true; member == node.Owner {

@@ -24,9 +24,16 @@ type bucketSettings struct {
 func (n *Node) KeepOnly(keepBytes int64) { n.bucket.keepBytes = keepBytes }
 
 // mayOutgrowDisk tells whether a span lies in a full pack, at a node whose disk is not meant for all of those.
+// That does not go for a pack of which the node has most already.
 func (n *Node) mayOutgrowDisk(span ledger.Span) bool {
 	length := n.Ledger.SegmentEntries()
-	return n.bucket.keepBytes > 0 && span.First/length < n.Ledger.Archived()/length
+	first, lacking := span.First/length*length, uint64(0)
+	for _, hole := range n.Ledger.Missing() {
+		if from, to := max(hole.First, first), min(hole.End, first+length); from < to {
+			lacking += to - from
+		}
+	}
+	return n.bucket.keepBytes > 0 && first+length <= n.Ledger.Archived() && lacking > length/4
 }
 
 // UseBucket has Keep move old history to a bucket, and fill holes from there. It comes before all other calls.

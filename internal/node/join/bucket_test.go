@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/offload"
 )
@@ -44,15 +45,15 @@ func TestAnExportDoesNotFillADiskThatHasNoRoomForTheHistory(t *testing.T) {
 	}
 	intact, _ := newSource(t, 1)
 	h, _ := newSource(t, 1)
-	disk := &crampedDisk{FS: h.folder.FS}
-	h.folder.FS = disk
+	cramped := &crampedDisk{FS: h.folder.FS}
+	h.folder.FS = cramped
 	h.loseEntries(0, 128, 256)
 	b := badbucket.New(1)
 	defer b.Close()
 	client, err := bucket.Open(b.Settings(), h.people.Genesis.ID())
 	must(t, err)
 	h.UseBucket(&offload.Store{Bucket: client}, 1, 0)
-	export := watched{forged{Ledger: intact.Ledger, position: 500}, func() { disk.nearlyFull.Store(true) }}
+	export := watched{forged{Ledger: intact.Ledger, position: 500}, func() { cramped.nearlyFull.Store(true) }}
 	if filled, err := h.FillFrom(t.Context(), export); filled != 0 || err != nil {
 		t.Fatalf("it took %d entries that its bucket may have (%v)", filled, err)
 	}
@@ -64,6 +65,26 @@ func TestAnExportDoesNotFillADiskThatHasNoRoomForTheHistory(t *testing.T) {
 	h.Survey(t.Context(), 0)
 	if _, err := h.FillFrom(t.Context(), export); err != nil || !h.Ledger.Whole() {
 		t.Fatalf("a node that keeps all on its disk has left the holes %v (%v)", h.Ledger.Missing(), err)
+	}
+}
+
+func TestAnExportMendsABundleOnADiskThatIsNearlyFull(t *testing.T) {
+	intact, _ := newSource(t, 1)
+	h, _ := newSource(t, 1)
+	cramped := &crampedDisk{FS: h.folder.FS}
+	h.folder.FS = cramped
+	must(t, h.data.Close())
+	path := h.packsOf(0)[0]
+	data, err := disk.ReadFile(cramped, path)
+	must(t, err)
+	data[100] ^= 1
+	must(t, disk.ReplaceFile(cramped, path, data))
+	h.open(h.Peers)
+	h.Survey(t.Context(), 0)
+	h.KeepOnly(1)
+	cramped.nearlyFull.Store(true)
+	if filled, err := h.FillFrom(t.Context(), forged{Ledger: intact.Ledger, position: 500}); err != nil || filled == 0 || !h.Ledger.Whole() {
+		t.Fatalf("it has filled %d entries, and left the holes %v (%v)", filled, h.Ledger.Missing(), err)
 	}
 }
 

@@ -78,7 +78,10 @@ func (k *Keeper) CompareAccount(node string, claim AccountClaim) (compared bool)
 	if claim.Pending || !a.known {
 		return false
 	}
-	shares := a.own != "" && bytes.Equal(claim.Digest, digestOf(node, a.own))
+	shares := a.sharers[node] // A node that has no key now may have the same one again.
+	if len(claim.Digest) > 0 {
+		shares = a.own != "" && bytes.Equal(claim.Digest, digestOf(node, a.own))
+	}
 	if shares != a.sharers[node] {
 		a.unsaved.Store(true)
 	}

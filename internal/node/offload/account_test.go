@@ -62,6 +62,7 @@ func TestARestartKeepsWhoSharesTheKeyUntilEitherKeyChanges(t *testing.T) {
 		return nil
 	})
 	k.CompareAccount("a0", AccountClaim{Digest: digestOf("a0", k.accounts.own)})
+	k.CompareAccount("a0", AccountClaim{}) // It has been started without its credentials.
 	if restart("shared").relies() {
 		t.Error("it has forgotten the node with its key")
 	}

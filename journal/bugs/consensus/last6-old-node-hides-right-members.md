@@ -6,7 +6,9 @@
 
 **Cause.** An old node's ping names no members, so the others counted three, and took two for most.
 
-**Fix.** While any report has no names, the number of members is unknown, and nobody is taken for most. A mixed set then behaves as 0.4.0 does.
+**Fix.** While any node runs 0.4.0, the number of members is unknown, and nobody is taken for most. A mixed set then behaves as 0.4.0 does.
+
+**A failed attempt.** I first looked for a report without names. That passed in the simulator and not on real nodes, since 0.4.0 makes no report at all.
 
 **Test.** `TestSlowOwnersBesideAnOlderNodeBackdateNothing`, which fails without the fix. The find's script now holds, with its control.
 
