@@ -202,3 +202,48 @@ func TestAVoterOfAnEvenSetThatStartsWithASlowClockTakesAnInheritedTailInTime(t *
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 	}, longWrong)
 }
+
+func TestHalfAnEvenSetStartsWithSlowClocks(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.save(1)
+		s.settle()
+		s.kill(2, 3, 4)
+		s.write(1)
+		s.runFor(100 * ms)
+		s.free, s.machine(2).skew, s.machine(3).skew = true, -time.Hour, -time.Hour
+		s.restart(1, 2, 3)
+		known.Bug(t, "last6-two-slow-clocks-halt-four", func() error {
+			if !s.writesWithin(4 * promisedWait) {
+				return known.Symptom("no write commits")
+			}
+			return nil
+		})
+		s.restart(4)
+		s.expect(s.writesWithin(4*promisedWait), "a write commits with the fourth voter")
+	}, longWrong)
+}
+
+func TestWritesGoOnAfterALiarsManyRootEntries(t *testing.T) {
+	effort.Medium(t)
+	wait := func(s *stage, roots int) time.Duration {
+		s.save(1)
+		s.settle()
+		log := s.turnLiar()
+		s.tellStory(log(), 1, 2, 3)
+		s.tellStory(log(), roots, 4)
+		s.weather.delay = 80 * ms
+		s.kill(1)
+		s.free = true
+		began := s.now
+		s.expect(s.writesWithin(10*promisedWait), "a write commits in the end")
+		return s.now - began
+	}
+	t.Run("ten", func(t *testing.T) {
+		story(t, 4, func(s *stage) { s.expect(wait(s, 10) <= promisedWait, "it commits in time") })
+	})
+	t.Run("thousands", func(t *testing.T) {
+		story(t, 4, func(s *stage) {
+			known.Bug(t, "last6-disowning-takes-minutes", func() error { return known.Excess("the wait", wait(s, 4000), promisedWait, 8*time.Second) })
+		})
+	})
+}
