@@ -237,6 +237,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Buckets, stand-in exports and changed fault tests](checks/later-storage-fixes-tested.md) | Shared keys, failing buckets and credentials, and a reading of changed fault tests. |
 | [Ledger time and the last changes to the write path, tested](checks/time-and-path-fixes-tested.md) | Ledger time, links, detours and repeats, with a record under faults. |
 | [The last fixes to upgrades, recovery and storage, tested on real processes](checks/operator-mends-tested.md) | The guard on early starts, exports after a recovery, joined states and shared keys. |
+| [The last changes to consensus, and a record under faults](checks/record-after-liar-fixes.md) | Tails, terms and members' clocks, and a record on cores of its own. |
 
 ## Measurements
 
