@@ -723,3 +723,4 @@ The tests themselves.
 - [Scenarios of damage passed although they had done no damage](lab/missed-flips-passed.md)
 - [The fault suite sent no write under dual control, and no offer](lab/suite-had-no-dual-control.md)
 - [Two laws of trade excused more than a successor's presentation](lab/laws-too-wide-for-successors.md)
+- [The test of an upgrade began to fail when its stored network turned a day old](lab/stored-network-turned-a-day-old.md)

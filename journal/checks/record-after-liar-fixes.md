@@ -61,3 +61,8 @@ They have three weak points. Any stall of 3 s shortens the lie, and nothing asse
 - Small writes that replace large rows keep the old values in memory. So a liar's tail within the bound may still take gigabytes.
 - If voters of 0.4.0 hold over 48 MiB uncommitted, a needed new voter should refuse it, even after all are upgraded.
 - No run had the peak load.
+
+## The check of lists, repeated
+
+Another model ran that load again for 60 s on d18e1f80, with pages of 20 and of 1,000. The old check failed on all 103 pages that were cut short, and passed on all 154 whole ones.
+Every page was exactly the start of its true list, and named a next page if there was more. No list reached 1,000 items.

@@ -41,6 +41,8 @@ func upgradeUnderLoad(t *testing.T, release string) {
 	old := earlier(t, release)
 	n := revive(t, "testdata/networks/"+release+".tar.gz", next)
 	n.startAll(old)
+	// To the old release a stored network that is over a day old has had an outage, after which it takes no write for 5 s or more.
+	n.runOn(old, "record put awake yes --timeout 1m --as net/members/bank1")
 	var traffic background
 	defer traffic.stop()
 	traffic.repeat(func(int) { n.benchOn(old) })
