@@ -724,3 +724,4 @@ The tests themselves.
 - [The fault suite sent no write under dual control, and no offer](lab/suite-had-no-dual-control.md)
 - [Two laws of trade excused more than a successor's presentation](lab/laws-too-wide-for-successors.md)
 - [The test of an upgrade began to fail when its stored network turned a day old](lab/stored-network-turned-a-day-old.md)
+- [The console's check removed files that other builds were embedding](lab/console-check-removed-embedded-files.md)

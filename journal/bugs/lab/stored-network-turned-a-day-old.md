@@ -8,4 +8,7 @@
 
 **Fix.** The old network saves one write before the load begins. Every write of the load is still held to 2 s, from before the vote until after the last election.
 
-**What remains.** The old releases' wait grows with the square of the pause. It passes this test's minute when a stored network is about ten weeks old. The tests should then found their networks with the old programs.
+A second reader, a model, found the test as strict as before.
+
+**What remains.** The wait grows with the square of the pause, and passes a command's 10 s at 30 days. By that reader's estimate, other tests of this package begin to fail on 2027-02-05, and this one on 2027-03-23.
+A stored offer also lapses by 2027-04-09. The tests need clocks that start at their fixtures' dates.

@@ -6,4 +6,4 @@
 
 **Cause.** A recovered node of 0.4.0 admits only the releases on the cards. A sentence that came with the fix said otherwise.
 
-**Fix.** Only that sentence has changed, since 0.4.0 cannot. Starting the other two on 0.5.0 is the cure. There is no test, and no second reader has checked this judgement.
+**Fix.** Only that sentence has changed, since 0.4.0 cannot. Starting the other two on 0.5.0 is the cure. A second reader agrees, but `recover install` or `status` could name that cure. There is no test.
