@@ -37,7 +37,7 @@ func startWithBuckets(t *testing.T, buckets ...bucket.Settings) *cluster {
 	c.write(fullPacks<<smallPackHeight + 40)
 	c.write(1)
 	c.checkAllHold()
-	c.must(c.Down())
+	c.stopPackedUntil(fullPacks << smallPackHeight)
 	for i, name := range c.Nodes() {
 		c.setBucket(name, &nodedir.Bucket{Settings: buckets[i], KeepBytes: 1})
 	}

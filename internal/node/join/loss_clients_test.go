@@ -36,6 +36,13 @@ func (c *cluster) stopPacked(wanted string, packed func() bool) {
 	})
 }
 
+func (c *cluster) stopPackedUntil(end uint64) {
+	c.t.Helper()
+	c.stopPacked(fmt.Sprint("every node to pack up to ", end), func() bool {
+		return !slices.ContainsFunc(c.Nodes(), func(name string) bool { return packtest.PackedUntil(c.DataDir(name), 0) < end })
+	})
+}
+
 // acceptLossOf damages the bundle that holds a text on every node, and has the members accept its loss.
 func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.t.Helper()

@@ -175,7 +175,7 @@ func stoppedCluster(t *testing.T) *cluster {
 	c.write(3000)
 	c.write(1)
 	c.checkAllHold()
-	c.must(c.Down())
+	c.stopPackedUntil(1)
 	return c
 }
 

@@ -13,3 +13,5 @@ My first cure, to wait for the packs, hung for that reason: a node packs only wh
 **Fix.** The test always waits for the archive's snapshot, and then for the bucket's. It stops the network until the node has packed the period, and waits until the bucket lists those packs. Its assertions are the same. 12 runs of 12 then passed on crowded cores.
 
 **Where else.** `TestOldHistoryLivesInRealBuckets` took 0 or 6 bytes as written, after one failure. It now waits for the node to claim its bucket, and demands the 6.
+
+I missed `startWithBuckets`, and CI later failed there: two nodes had stopped before their last certificates were synced. Each replayed 1,141 entries at its next start, and so lacked its last full packs. That set-up now stops the network in the same way, and so do four others that need a first pack. No second reader has checked that.
