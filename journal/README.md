@@ -232,6 +232,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The operator's tools of 0.5.0, tested](checks/upgrades-and-backups-tested.md) | Upgrades from 0.4.0, backups, and recoveries during changes. |
 | [The manual's warnings, read for unsafe defaults](checks/warnings-read.md) | Each warning and safety flag, and why it stays or went. |
 | [What became of the eased checks of 0.4.0](checks/eased-checks.md) | The outcome of each item that has been taken up. |
+| [Where the manual of 0.4.0 contradicted itself](checks/contradictions.md) | the outcome of each of 15 contradictions |
 | [The later fixes to recovery, tested on real processes](checks/later-recovery-fixes-tested.md) | Joined states, lists of signers, late marks and deep tails, on real processes. |
 | [Slow devices, consents and successors, tested from outside](checks/device-and-trade-fixes-tested.md) | Hung profiles, HSMs, successors and consents. |
 | [Buckets, stand-in exports and changed fault tests](checks/later-storage-fixes-tested.md) | Shared keys, failing buckets and credentials, and a reading of changed fault tests. |

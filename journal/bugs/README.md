@@ -73,7 +73,7 @@ Elections, replication, changes of the voters and ledger time.
 - [Right members that own no node can lift the hold on ledger time (open)](consensus/last6-more-right-members-leap-time.md)
 - [Beside a node of 0.4.0, two slow members of twelve backdated writes](consensus/last6-old-node-hides-right-members.md)
 - [A liar's tail of many root entries holds an even set up long after the liar has gone (open)](consensus/last6-disowning-takes-minutes.md)
-- [After a power cut, three voters of four commit nothing if two clocks are slow (open)](consensus/last6-two-slow-clocks-halt-four.md)
+- [Three voters of four commit nothing after a power cut if two have slow clocks (open)](consensus/last6-two-slow-clocks-halt-four.md)
 
 ## Links
 
@@ -327,6 +327,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [An export that had gone on under a replaced order filled no hole (partly open)](recovery/mend6-export-of-replaced-order-fills-nothing.md)
 - [A plan cannot pool the base of an earlier recovery (open)](recovery/mend6-plan-cannot-pool-earlier-base.md)
 - [The manual promised that recovered nodes of two releases work together](recovery/mend6-recovered-mixed-releases-halt.md)
+- [A verifier without the recovery order accepts a void receipt (open)](recovery/void-receipt-without-order.md)
 
 ## Upgrades
 

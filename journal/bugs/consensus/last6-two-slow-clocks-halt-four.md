@@ -1,11 +1,17 @@
-# After a power cut, three voters of four commit nothing if two clocks are slow (open)
+# Three voters of four commit nothing after a power cut if two have slow clocks (open)
 
-**Found by** an independent test of [the fix for a liar's dates](core6-liar-ratchets-time.md), by a model. That fix caused it, and 0.4.0 saves the write at once.
+**Found by** an independent test of the core on real processes, by a model.
 
-**How it showed.** Only the leader held a write when the power failed. It came back with two followers whose clocks were an hour slow. No write was saved in 25 s. With one slow clock, or the fourth voter, all was well.
+**How it shows.** All four voters lose power while only the leader holds one write. Three come back, two of them an hour slow. Nothing is saved until a clock is set or the fourth is up. 0.4.0 went on at once.
 
-**Cause.** A follower trusts its log's date only as far as a second member's voter bears it out, and that one is slow too.
+**Cause.** It is the cost of [the fix for a liar that ratchets ledger time](core6-liar-ratchets-time.md). The leader can never drop an entry that it has inherited. The two followers find its date an hour too late, and no second clock or holder bears it out.
 
-**Why it stays.** The old bug gave wrong answers for good, and this one ends when a clock is set. The followers could take a date that is only seconds past their last certified one. That would give a liar those seconds at each restart, and has not been tried.
+**What was weighed.** These were argued through, and not built.
 
-**Test.** `TestHalfAnEvenSetStartsWithSlowClocks` is expected to fail.
+- *Let the followers go by their own certified log, which is only a second older.* That is the old rule. A liar then moves time on by nine minutes for each restart.
+- *Do so only if that log is far past both followers' clocks, which shows that they are slow.* The same two voters see the same bytes if the leader lies and has put the log ahead already, so the ratchet is back for as long as they are slow. It is also back on any ledger whose time has once leapt.
+- *Let the leader drop the entry, since half of the set lacks it.* One of the two may be the liar, and may have signed it with the leader and the fourth voter. That loses a saved write.
+
+Each turns a halt that an operator can end into a wrong answer that nobody can take back, so the halt stays.
+
+**Test.** `TestHalfAnEvenSetStartsWithSlowClocks` is an expected failure.
