@@ -30,8 +30,8 @@ func (a *app) planRecoveryCommand() *cobra.Command {
 		Short: "Plan a recovery order on the best log that the members have pooled, offline",
 		Long: `Plan a recovery order on the best log that the members have pooled, offline.
 
-A source is a stopped node's folder or its data folder, an export, a bucket's URL, a folder of packs, a receipt
-or an anchor, a folder of those, or a profile's network.json. None is changed. The command replays
+A source is a stopped node's folder or its data folder, an export, a bucket's URL, a folder of packs, an earlier
+plan's base, a receipt or an anchor, a folder of those, or a profile's network.json. None is changed. The command replays
 the history, says how much of each source it could read, lists all that the chosen base lacks, and writes plan.json and
 base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 		Example: "  tidewater recover plan pool/n2 pool/export pool/receipts --voter n8.json --voter n9.json --voter n10.json --genesis genesis.json",

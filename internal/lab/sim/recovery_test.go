@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
@@ -52,7 +53,7 @@ func (w *world) orderRecovery(survivors set, voters int) bool {
 		m := &machine{id: id, name: nameOf(id), disk: emptyImage(), platform: vfs.NewCrashableMem(), order: trust}
 		l, err := ledger.Open(m.disk.fs, ledgerDir, ledger.Tiny())
 		must(err)
-		file, err := recovery.OpenBase(bytes.NewReader(base.Bytes()))
+		file, err := basefile.Open(bytes.NewReader(base.Bytes()))
 		must(err)
 		must(recovery.FoundDisk(context.Background(), l, w.openCounter(m), trust, file))
 		ordered, w.machines = w.recordOf(l, l.Size()), append(w.machines, m)

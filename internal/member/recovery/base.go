@@ -35,7 +35,15 @@ func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
 	for _, log := range p.Logs {
 		r.offer(log.Certificates...)
 	}
+	for _, plan := range p.Plans { // The file of a base lacks a certificate that ends at its start.
+		if details, _, err := decodeDetails(plan.Details); err == nil && details.Certificate != nil {
+			r.offer(details.Certificate)
+		}
+	}
 	for _, proof := range p.Proofs {
+		if proof.GivenUp {
+			continue
+		}
 		r.offer(proof.Certificate)
 		c.certified[proof.Certificate.Size] = proof.Certificate.Root
 		if e := proof.Receipt; e != nil {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/receipt"
@@ -82,15 +83,15 @@ func (d *Inputs) replayBest(ctx context.Context, scratch state.Config, from *poo
 	if len(d.Pool.Logs) == 0 {
 		return nil, d.withAccounts(errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs"))
 	}
-	file := newBaseWriter(base)
+	file := basefile.NewWriter(base)
 	if from != nil {
 		if err := copyState(scratch, from); err != nil {
 			return nil, err
-		} else if err := file.start(from); err != nil {
+		} else if err := file.Start(from.Start, from.Rows, from.Earlier(basefile.BatchBytes)); err != nil {
 			return nil, err
 		}
 	}
-	r, err := openReplay(scratch, d.Trust, file.add)
+	r, err := openReplay(scratch, d.Trust, file.Add)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
@@ -23,9 +24,9 @@ const adoptBytes = 4 << 20
 // CheckBase replays the file of a base on an empty state, and then the newest order of a trust. So it checks every signature
 // and rule in the base, the order's signatures by the members of that time, and all that the order says of its base.
 func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, file io.Reader, progress Progress) error {
-	base, err := OpenBase(file)
-	if err == nil && base.start != nil {
-		err = importState(scratch, base.start, base.in)
+	base, err := basefile.Open(file)
+	if err == nil && base.Start != nil {
+		err = basefile.ImportState(scratch, base.Start, base.Rows())
 	}
 	if err != nil {
 		return err
@@ -39,17 +40,17 @@ func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, 
 	for _, c := range o.Base.Listed() {
 		r.tree.watch(c.Size)
 	}
-	if err := r.tree.begin(base.start); err != nil {
+	if err := r.tree.begin(base.Start); err != nil {
 		return err
 	}
-	if err := base.each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
+	if err := base.Each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
 		defer func() { orSilent(progress)(r.next(), o.Base.Size) }()
 		return r.take(entries)
 	}); err != nil {
 		return err
 	}
 	if len(r.partial) > 0 {
-		return errBaseDamaged
+		return basefile.ErrDamaged
 	} else if err := r.tree.is(o.Base); err != nil {
 		return err
 	}
@@ -61,18 +62,18 @@ func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, 
 
 // FoundDisk gives a new voter's ledger a base that has passed CheckBase, and the order. It commits both, and stamps the disk so
 // that the node can take part before any other has confirmed it. It finishes what an earlier call has left half done.
-func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter, trust *receipt.Trust, base *Base) error {
+func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter, trust *receipt.Trust, base *basefile.Reader) error {
 	o, f := trust.Order(), &filler{ledger: l, trust: trust}
-	if base.start != nil { // The caller has installed that.
-		f.position = base.start.End()
+	if base.Start != nil { // The caller has installed that.
+		f.position = base.Start.End()
 	}
-	if err := base.eachEarlier(func(s *ledger.Stretch, proof []merkle.Hash) error {
+	if err := base.EachEarlier(func(s *ledger.Stretch, proof []merkle.Hash) error {
 		s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool { return trust.CheckCertificateWith(sig.VerifyAll, c) != nil })
-		return cmp.Or(ctx.Err(), l.Fill(s, base.start.End(), proof))
+		return cmp.Or(ctx.Err(), l.Fill(s, base.Start.End(), proof))
 	}); err != nil {
 		return err
 	}
-	if err := base.each(ctx, f.take); err != nil {
+	if err := base.Each(ctx, f.take); err != nil {
 		return err
 	}
 	if err := f.take([][]byte{o.Entry()}, nil); err != nil {

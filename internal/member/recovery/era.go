@@ -118,16 +118,15 @@ func (d *Inputs) OpenPool(ctx context.Context, paths ...string) (err error) {
 	d.Trust, err = trustBefore(d.Trust, func(o *entry.Order) bool {
 		return slices.ContainsFunc(d.Earlier, func(p *Plan) bool { return p.gives(o) })
 	})
-	if err == nil {
-		d.Pool, err = pool.Open(ctx, d.Genesis, d.Trust, paths...)
-	}
 	if err != nil {
 		return err
 	}
+	var replaced []entry.Plan
 	for _, earlier := range d.Earlier {
-		d.Pool.Plans = append(d.Pool.Plans, earlier.Plan)
+		replaced = append(replaced, earlier.Plan)
 	}
-	return nil
+	d.Pool, err = pool.OpenGivingUp(ctx, d.Genesis, d.Trust, replaced, paths...)
+	return err
 }
 
 func (p *Plan) gives(o *entry.Order) bool {

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -211,8 +212,8 @@ func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, file io.
 		return err
 	}
 	folder := datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: in.Genesis, Node: n.Settings.Name, Ledger: ledger.Options{Inline: true}}
-	base, err := OpenBase(file)
-	if err == nil && base.start != nil {
+	base, err := basefile.Open(file)
+	if err == nil && base.Start != nil {
 		err = installStart(folder, base)
 	}
 	if err != nil {
@@ -226,13 +227,13 @@ func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, file io.
 }
 
 // installStart gives a data folder a base's start as its snapshot. The next opening of the folder puts that in place.
-func installStart(folder datadir.Config, base *Base) error {
+func installStart(folder datadir.Config, base *basefile.Reader) error {
 	data, err := datadir.Open(folder)
 	if err != nil {
 		return err
 	}
-	if err = importState(data.Folder.Incoming(), base.start, base.in); err == nil {
-		err = datadir.Install(data.Folder, base.start)
+	if err = basefile.ImportState(data.Folder.Incoming(), base.Start, base.Rows()); err == nil {
+		err = datadir.Install(data.Folder, base.Start)
 	}
 	return errors.Join(err, data.Close())
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
@@ -49,6 +50,8 @@ func (p *Plan) lossesIn(from *pool.Pool, base *watchedTree) (losses []Loss) {
 	for _, log := range from.Logs {
 		loss := Loss{Source: log.Source.Name, Saved: true}
 		switch {
+		case log.GivenUp > 0:
+			loss.Size, loss.Saved = log.GivenUp, false
 		case log.Settled > p.Base.Size:
 			loss.Size = log.Settled
 		case lacks(log.Committed):
@@ -91,7 +94,9 @@ func checkOneHistory(from *pool.Pool, base *candidate) error {
 	}
 	var fork error
 	for _, proof := range from.Proofs {
-		fork = cmp.Or(fork, check(proof.Name, merkle.Prefix{Size: proof.Certificate.Size, Root: proof.Certificate.Root}))
+		if !proof.GivenUp {
+			fork = cmp.Or(fork, check(proof.Name, merkle.Prefix{Size: proof.Certificate.Size, Root: proof.Certificate.Root}))
+		}
 	}
 	for _, log := range from.Logs {
 		fork = cmp.Or(fork, check(log.Source.Name, log.Committed))
@@ -150,17 +155,17 @@ func (p *Plan) hashFile(ctx context.Context, path string, of *pool.Pool, seen []
 }
 
 func hashBase(ctx context.Context, file io.Reader, tree *watchedTree) error {
-	base, err := OpenBase(file)
+	base, err := basefile.Open(file)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(tree.begin(base.start), base.skipState()); err != nil {
+	if err := cmp.Or(tree.begin(base.Start), base.SkipRows()); err != nil {
 		return err
 	}
-	if err := base.eachEarlier(func(s *ledger.Stretch, _ []merkle.Hash) error { return cmp.Or(ctx.Err(), tree.learnStretch(s)) }); err != nil {
+	if err := base.EachEarlier(func(s *ledger.Stretch, _ []merkle.Hash) error { return cmp.Or(ctx.Err(), tree.learnStretch(s)) }); err != nil {
 		return err
 	}
-	return base.each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
+	return base.Each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
 		tree.addEntries(entries)
 		return nil
 	})

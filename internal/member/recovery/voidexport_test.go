@@ -4,10 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/receipt"
@@ -54,29 +52,40 @@ func TestAnExportThatWentOnUnderAReplacedOrder(t *testing.T) {
 	}
 	must(must(audit.OpenForEntries(export, h.founding())).Entries(0, h.sizeAfter(20)))
 
-	known.Bug(t, "plan-takes-no-export-of-replaced-order", func() error {
-		d := h.inputs(otherVoters)
-		d.Earlier = []*recovery.Plan{first}
-		err := d.OpenPool(t.Context(), export)
-		if errors.Is(err, receipt.ErrNeedsOrder) {
-			return known.Symptom("%v", err)
-		} else if err == nil {
-			d.Pool.Close()
-		}
-		return err
-	})
+	d := h.inputs(otherVoters)
+	check(t, d.OpenPool(t.Context(), export), "--replaces")
+	d.Earlier = []*recovery.Plan{first}
+	second, _ := h.planWith(d, export, filepath.Join(export, audit.AnchorFile))
+	if second.Base.Size != first.Base.Size {
+		t.Errorf("the base has %d of %d entries", second.Base.Size, first.Base.Size)
+	}
+
+	// The second order shows that the first is no later one.
+	d = h.inputs(newVoters)
+	d.Trust = h.installation(second, owners).Trust
+	check(t, d.OpenPool(t.Context(), export, filepath.Join(export, audit.AnchorFile)), "")
+	defer d.Pool.Close()
+	if run := d.Pool.Stitch(d.Pool.Logs[0], 0, first.Base.Size); run.End() != first.Base.Size || len(d.Pool.VoidBy) == 0 {
+		t.Errorf("the export gives %d of %d entries, and is void by %v", run.End(), first.Base.Size, d.Pool.VoidBy)
+	}
 }
 
-func TestAPlanFromTheBaseOfAnEarlierOne(t *testing.T) {
+func TestADiskThatWentOnUnderAReplacedOrder(t *testing.T) {
 	h := newHistory(t, 30, cargo)
-	_, base := h.mustKeep(20, h.export(newPath(t), 20))
-	path := filepath.Join(t.TempDir(), recovery.BaseFile)
-	check(t, os.WriteFile(path, base, 0o600), "")
-	known.Bug(t, "mend6-plan-cannot-pool-earlier-base", func() error {
-		_, _, err := h.planFrom(t, h.export(newPath(t), 5), path)
-		if err != nil && strings.Contains(err.Error(), "no sound receipt or anchor") {
-			return known.Symptom("%v", err)
-		}
-		return err
-	})
+	first, _, n := h.recoverAt(20)
+	longer := h.export(newPath(t), 29)
+	h.damage(longer, 3, flipBit)
+	d := h.inputs(otherVoters)
+	d.Earlier = []*recovery.Plan{first}
+	second, _ := h.planWith(d, n.DataDir, longer)
+	if second.Base.Size != h.sizeAfter(29) || len(second.Losses) != 1 || second.Losses[0].Source != n.DataDir {
+		t.Errorf("the base has %d of %d entries, with the objections %v", second.Base.Size, h.sizeAfter(29), second.Objections())
+	}
+}
+
+func (h *history) planWith(d *recovery.Inputs, paths ...string) (plan *recovery.Plan, dir string) {
+	check(h.t, d.OpenPool(h.t.Context(), paths...), "")
+	defer d.Pool.Close()
+	dir = newPath(h.t)
+	return must(d.Save(h.t.Context(), dir)), dir
 }

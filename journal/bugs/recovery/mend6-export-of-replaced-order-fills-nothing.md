@@ -1,4 +1,4 @@
-# An export that had gone on under a replaced order filled no hole (partly open)
+# An export that had gone on under a replaced order filled no hole
 
 **Found by** an independent test of [the fix for void exports](ops6-export-past-base-fills-nothing.md), by a model.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A node opens such an export for its entries alone.
 
-**What remains.** A plan still refuses it (`plan-takes-no-export-of-replaced-order`). An order that the planner lacks may be a later one, whose writes must not be dropped in silence. `--replaces` could tell the two apart, and that has not been tried. Fill a node first, and pool its disk.
+**Elsewhere.** [Plans refused it too.](plan-takes-no-export-of-replaced-order.md)
 
 **Test.** `TestAnExportThatWentOnUnderAReplacedOrder`. The find's script failed on the old code, and now holds with its control.
 

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -89,7 +90,7 @@ func (r *rig) foundWithSmallPacks(name string, done *drill.Recovered) {
 	r.must(counter.Claim())
 	file, err := os.Open(filepath.Join(filepath.Dir(done.Order), recovery.BaseFile))
 	r.must(err)
-	base, err := recovery.OpenBase(file)
+	base, err := basefile.Open(file)
 	r.must(err)
 	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: home.DataDir, Genesis: r.Genesis, Node: name, Ledger: ledger.Options{Inline: true, SegmentHeight: smallPackHeight}})
 	r.must(err)

@@ -19,7 +19,9 @@ func (p *Pool) addExport(source *Source) error {
 		trust = p.installed
 		e, err = audit.OpenUnder(source.Name, trust)
 	}
-	if errors.Is(err, receipt.ErrOtherLedger) || errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrVoid) {
+	if errors.Is(err, receipt.ErrNeedsOrder) {
+		return p.addReplacedExport(source, err)
+	} else if errors.Is(err, receipt.ErrOtherLedger) || errors.Is(err, receipt.ErrVoid) {
 		return err
 	} else if err != nil {
 		return p.addUnanchored(source, err)

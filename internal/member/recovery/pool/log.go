@@ -23,6 +23,8 @@ type Log struct {
 	Committed, Last merkle.Prefix
 	// Certificates are those that it keeps apart from the entries that they cover.
 	Certificates []*entry.Certificate
+	// GivenUp is where it ended before it was cut back to an order that is being given up, or 0.
+	GivenUp uint64
 
 	reader reader // nil if it has no entries
 }

@@ -1,5 +1,5 @@
-// Package pool reads what survives of a ledger: nodes' disks, buckets, exports, folders of packs, and receipts. It changes none of
-// them. It verifies receipts and anchors, and leaves the entries to a replay.
+// Package pool reads what survives of a ledger: nodes' disks, buckets, exports, folders of packs, earlier bases and receipts.
+// It changes none of them. It verifies receipts and anchors, and leaves the entries to a replay.
 package pool
 
 import (
@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/protocol"
@@ -42,6 +43,7 @@ type Pool struct {
 	closers []func() error
 
 	installed *receipt.Trust // trust, with any orders that are being replaced
+	replaced  []entry.Plan   // whose orders the caller gives up, and may never have seen
 }
 
 // Proof is a verified certificate from a file.
@@ -51,6 +53,8 @@ type Proof struct {
 	// These are nil unless the file is a receipt.
 	Receipt *receipt.Receipt
 	Proved  *receipt.Proved
+	// GivenUp says that it rests on an order which is being given up. It is then unverified, and shows only a loss and node sets to end.
+	GivenUp bool
 }
 
 // Open reads files and folders of any of the kinds, and the URLs of buckets. trust has the orders of earlier recoveries.
@@ -62,15 +66,26 @@ func Open(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust
 // OpenReplacing is Open for a member that has installed further orders, which are being replaced. Those make nothing void,
 // and serve only to verify the receipts and exports that rest on them.
 func OpenReplacing(ctx context.Context, genesis *governance.Genesis, trust, installed *receipt.Trust, paths ...string) (*Pool, error) {
-	p := &Pool{genesis: genesis, trust: trust, installed: installed}
-	for _, o := range installed.Orders() {
+	return open(ctx, &Pool{genesis: genesis, trust: trust, installed: installed}, paths)
+}
+
+// OpenGivingUp is Open for a planner who gives up the orders of some plans, which trust must lack. A source that has gone on
+// under one of those counts only up to that order.
+func OpenGivingUp(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust, replaced []entry.Plan, paths ...string) (*Pool, error) {
+	return open(ctx, &Pool{genesis: genesis, trust: trust, installed: trust, replaced: replaced}, paths)
+}
+
+func open(ctx context.Context, p *Pool, paths []string) (*Pool, error) {
+	for _, o := range p.installed.Orders() {
 		p.Plans = append(p.Plans, o.Plan)
 	}
+	p.Plans = append(p.Plans, p.replaced...)
 	for _, path := range paths {
 		source := p.newSource(path)
 		if err := cmp.Or(p.add(ctx, source), ctx.Err()); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), p.Close())
 		}
+		p.cutAtReplaced(source)
 		if source.Read == ReadInPart && source.Size == 0 {
 			source.Read = NotRead
 		}
@@ -100,6 +115,10 @@ func (p *Pool) addLogs(logs ...*Log) {
 			p.Logs, log.Source.Size = append(p.Logs, log), max(log.Source.Size, log.End)
 		}
 	}
+	p.sortLogs()
+}
+
+func (p *Pool) sortLogs() {
 	slices.SortStableFunc(p.Logs, func(a, b *Log) int { return cmp.Compare(b.Settled, a.Settled) })
 }
 
@@ -116,6 +135,8 @@ func (p *Pool) add(ctx context.Context, source *Source) error {
 	switch {
 	case err != nil:
 		return err
+	case basefile.Is(path):
+		return p.addBase(ctx, source, path)
 	case !info.IsDir():
 		return p.addFile(path)
 	case has(path, "node.json"):
@@ -144,10 +165,14 @@ func has(dir, name string) bool {
 	return err == nil
 }
 
+func holdsEntries(path string, file fs.DirEntry) bool {
+	return basefile.Is(path) || !file.Type().IsRegular() && (ledger.HoldsLog(vfs.Default, path) || ledger.HoldsArchive(vfs.Default, path) || audit.HoldsExport(path))
+}
+
 func (p *Pool) addReceipts(dir string) error {
 	if err := filepath.WalkDir(dir+string(filepath.Separator), func(path string, file fs.DirEntry, err error) error {
-		if err == nil && !file.Type().IsRegular() && (ledger.HoldsLog(vfs.Default, path) || ledger.HoldsArchive(vfs.Default, path) || audit.HoldsExport(path)) {
-			return fmt.Errorf("it would be read as a folder of receipts, and the entries in %s would be missed: name each disk, export and folder of packs by itself", path)
+		if err == nil && holdsEntries(path, file) {
+			return fmt.Errorf("it would be read as a folder of receipts, and the entries in %s would be missed: name each disk, export, base and folder of packs by itself", path)
 		}
 		return err
 	}); err != nil {
@@ -186,7 +211,9 @@ func (p *Pool) addFile(path string) error {
 	if err = proof.verify(p.trust); errors.Is(err, receipt.ErrNeedsOrder) || errors.Is(err, receipt.ErrNeedsAnchor) {
 		err = proof.verify(p.installed)
 	}
-	if err == nil {
+	if errors.Is(err, receipt.ErrNeedsOrder) {
+		return p.addReplacedProof(*proof, err)
+	} else if err == nil {
 		p.Proofs = append(p.Proofs, *proof)
 	} else if errors.Is(err, receipt.ErrVoid) || errors.Is(err, receipt.ErrNeedsReceipt) {
 		if void, is := errors.AsType[*receipt.Void](err); is {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/state"
@@ -21,6 +22,7 @@ type State struct {
 	Rows  *state.Snapshot
 
 	root    *entry.Root
+	base    *basefile.Index // as in Stored
 	closers []func()
 	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
 	disk   *ledger.Ledger
@@ -35,6 +37,7 @@ func (p *Pool) OpenState(ctx context.Context, stored *Stored, scratch state.Conf
 	if s == nil {
 		return nil, errors.New("the pool lacks the entries or the hashes just before it")
 	}
+	s.base = stored.base
 	rows, err := s.open(ctx, stored, s.root, s, scratch)
 	if err != nil {
 		s.Close()
@@ -124,12 +127,20 @@ func (s *State) extract(span ledger.Span, maxBytes int) (*ledger.Stretch, error)
 // Earlier yields a disk's newest history before the start, in stretches of about maxBytes. Each comes with a proof that the
 // tree at its end is consistent with the state's. They cover what the disk has of the segment that it was packing, of the one
 // before that, and of its log: a bucket may have none of those, and a log's entries are in no pack at all.
+// The state of an earlier base comes with the history that that base carries.
 func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] {
 	return func(yield func(*ledger.Stretch, []merkle.Hash) bool) {
 		first, end := s.run.First, s.Start.First
 		if l := s.disk; l != nil {
 			packing := min(l.Archived(), first) / l.SegmentEntries()
 			first = (max(packing, 1) - 1) * l.SegmentEntries()
+		}
+		for stretch, proof := range s.carried {
+			if stretch.First >= first {
+				break
+			} else if first = max(first, stretch.End()); !yield(stretch, proof) {
+				return
+			}
 		}
 		for first < end {
 			var proof []merkle.Hash

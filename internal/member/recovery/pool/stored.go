@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/bucket/snapshot"
+	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
 )
@@ -19,6 +20,7 @@ type Stored struct {
 	Size   uint64 // of the ledger, whose last entry is then a root entry
 	// fetch puts the state into a new folder, given that root entry.
 	fetch func(ctx context.Context, root *entry.Root, into state.Config) error
+	base  *basefile.Index // nil unless it is the start of an earlier base
 }
 
 // States returns the pool's states, the newest first.
@@ -39,7 +41,7 @@ func (p *Pool) addStates(source *Source, folder datadir.Config) {
 			source.Note(fmt.Errorf("the state in %s cannot be read: %w", config.Dir, err))
 			continue
 		}
-		p.addState(Stored{source, size, func(_ context.Context, _ *entry.Root, into state.Config) error {
+		p.addState(Stored{Source: source, Size: size, fetch: func(_ context.Context, _ *entry.Root, into state.Config) error {
 			source.Note(mirrorState(config.Dir, into.Dir)) // The state may not need the file that has failed.
 			return nil
 		}})
@@ -55,7 +57,7 @@ func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Sou
 			p.VoidBy = append(p.VoidBy, p.trust.Orders()[i])
 			continue
 		}
-		p.addState(Stored{source, s.Size, func(ctx context.Context, root *entry.Root, into state.Config) error {
+		p.addState(Stored{Source: source, Size: s.Size, fetch: func(ctx context.Context, root *entry.Root, into state.Config) error {
 			return s.Download(ctx, from, root, into, func(uint64, uint64) {})
 		}})
 	}
