@@ -71,10 +71,14 @@ func Open(s Settings, ledger entry.ID) (*Bucket, error) {
 // Address returns the bucket's host and name.
 func (b *Bucket) Address() string { return b.address }
 
+// Name returns the bucket's name at its server.
+func (b *Bucket) Name() string { return b.name }
+
 // Object is one item of a listing.
 type Object struct {
-	Name string // within its folder
-	Size int64
+	Name  string // within its folder
+	Size  int64
+	Owner string // the id of its account, if the server names one
 }
 
 // List returns all the objects in a folder, or else an error.
@@ -86,7 +90,7 @@ func (b *Bucket) List(ctx context.Context, folder string) (objects []Object, err
 		if moved(0); listed.Err != nil {
 			return nil, b.explain(ctx, listed.Err)
 		}
-		objects = append(objects, Object{strings.TrimPrefix(listed.Key, prefix), listed.Size})
+		objects = append(objects, Object{strings.TrimPrefix(listed.Key, prefix), listed.Size, listed.Owner.ID})
 	}
 	if ctx.Err() != nil { // The library then ends the listing as if it were whole.
 		return nil, b.explain(ctx, ctx.Err())

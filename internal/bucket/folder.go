@@ -67,7 +67,7 @@ func (f Folder) List(_ context.Context, folder string) (objects []Object, err er
 		if info, err := os.Stat(f.path(folder + "/" + each.Name())); err != nil {
 			objects = append(objects, Object{Name: each.Name()}) // It may be a link to a volume that is away. Its reader meets the failure.
 		} else if info.Mode().IsRegular() {
-			objects = append(objects, Object{each.Name(), info.Size()})
+			objects = append(objects, Object{Name: each.Name(), Size: info.Size()})
 		}
 	}
 	return objects, err

@@ -1,10 +1,13 @@
 package join_test
 
 import (
-	"cmp"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/bucket"
@@ -13,10 +16,10 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// oneKeyVariable, if set, is the access key of every node that is started.
-const oneKeyVariable = "TIDEWATER_TEST_ONE_KEY"
+// keyPrefixVariable, if set, gives every node that is started a key of one account.
+const keyPrefixVariable = "TIDEWATER_TEST_KEY_PREFIX"
 
-func accessKeyOf(node string) string { return cmp.Or(os.Getenv(oneKeyVariable), node) }
+func accessKeyOf(node string) string { return os.Getenv(keyPrefixVariable) + node }
 
 func TestBucketsUnderOneAccount(t *testing.T) {
 	server := buckettest.Real(t)
@@ -24,18 +27,26 @@ func TestBucketsUnderOneAccount(t *testing.T) {
 	c := startWithBuckets(t, buckets...)
 	sharing := func(n client.NodeStatus) bool { return n.Causes.Has(protocol.CauseBucketShared) }
 	status := c.awaitEach(func(n client.NodeStatus) bool { return n.Bucket.Remote == fullPacks || sharing(n) }, c.Nodes()...)
-	t.Run("with a key for each", func(t *testing.T) {
-		known.Bug(t, "one-account-holds-all-buckets", func() error {
+	t.Run("with an account for each", func(t *testing.T) {
+		known.Bug(t, "one-admin-over-all-accounts", func() error {
 			if !slices.ContainsFunc(status.Nodes, sharing) {
-				return known.Symptom("every node has dropped its old history, and one account can delete all of it")
+				return known.Symptom("every node has dropped its old history, and the server's administrator can delete all of it")
 			}
 			return nil
 		})
 	})
 
-	t.Log("with one key for all, two nodes take the history back, and it outlives the buckets")
+	t.Log("with different keys of one account, two nodes take the history back, and it outlives the buckets")
 	c.must(c.Down())
-	t.Setenv(oneKeyVariable, buckettest.AccessKey)
+	t.Setenv(keyPrefixVariable, buckettest.AccessKey+"-")
+	for _, b := range buckets {
+		server.Give(b, buckettest.AccessKey)
+		for o := range server.ListObjectsIter(t.Context(), path.Base(b.URL), minio.ListObjectsOptions{Recursive: true}) {
+			if c.must(o.Err); strings.Contains(o.Key, "/nodes/") { // The node writes it again, under the new owner.
+				c.must(server.RemoveObject(t.Context(), path.Base(b.URL), o.Key, minio.RemoveObjectOptions{}))
+			}
+		}
+	}
 	c.must(c.Up(c.context()))
 	c.awaitEach(sharing, c.Nodes()...)
 	c.awaitEach(func(n client.NodeStatus) bool { return n.Bucket.Remote == 0 }, "n2", "n3")

@@ -18,7 +18,7 @@ type holding struct {
 	// readBack is how many entries it has read back against its tree since the last retirement that it knows of.
 	// It is 0 while its history is not whole.
 	readBack uint64
-	// compared says that this node knows whether the two have their buckets under one access key. It is not sent.
+	// compared says that it has also told this node its bucket's account. It is not sent.
 	compared bool
 }
 

@@ -123,7 +123,7 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 		}
 		return s.holdingOf(q.span).append, nil
 	case askAccount:
-		return accountClaim(s.Bucket.Account()).append, nil
+		return s.Bucket.Account().Append, nil
 	case askHashes:
 		return s.hashes(q.subtrees).append, nil
 	case askList, askPoint:

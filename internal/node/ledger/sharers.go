@@ -7,7 +7,7 @@ import (
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// sharersName is the file beside the base in which package offload notes who else has the bucket's access key.
+// sharersName is the file beside the base in which package offload notes the accounts of the other nodes' buckets.
 const sharersName = "sharers"
 
 func (a *archive) sharersPath() string { return a.fs.PathJoin(a.fs.PathDir(a.dir), sharersName) }

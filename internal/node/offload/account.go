@@ -3,60 +3,70 @@ package offload
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"maps"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
 )
 
-// Buckets that one access key opens are one copy, since that key's owner can empty them all. Nodes cannot see into each other's
-// buckets, so they compare digests of their keys.
+// Buckets that have one access key or one owner are one copy, since that account can empty them all. Nodes cannot see into each
+// other's buckets, so they compare digests.
 
-// AccountClaim is what a node tells its peers of its bucket's access key.
-type AccountClaim struct {
-	Pending bool   // it has yet to find its credentials
-	Digest  []byte // empty if it has no bucket, or no key
-}
-
-// accounts is the node's own account, and the other nodes that have last claimed the same.
+// accounts is the node's own account, and what the other nodes have last claimed of theirs.
 type accounts struct {
-	mutex   sync.Mutex
-	known   bool
-	own     string
-	sharers map[string]bool
+	mutex  sync.Mutex
+	own    *bucket.Account // nil until the bucket has answered
+	claims map[string]AccountClaim
+	here   map[string]bool // for the nodes that match only locally, whether their buckets may be on this one's server
 
-	saving  sync.Mutex
-	unsaved atomic.Bool // the sharers have changed since they were saved
+	saving sync.Mutex
+	saved  []byte
 }
 
-// digestOf differs for each node, so that none can claim another's key by repeating its digest.
-func digestOf(node, account string) []byte {
-	if account == "" {
-		return nil
+// findAccount looks up the node's account, whose key may change while it runs.
+func (k *Keeper) findAccount(ctx context.Context, owner string) error {
+	own, err := k.Store.Account(ctx, owner)
+	if err != nil {
+		return err
 	}
-	digest := sha256.Sum256(entry.AppendBytes(entry.AppendBytes([]byte("tidewater bucket account"), node), account))
-	return digest[:]
+	claims := map[string]AccountClaim{}
+	if k.Account().Pending {
+		claims = k.loadClaims(own)
+	}
+	a := &k.accounts
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.Copy(claims, a.claims)
+	a.own, a.claims = &own, claims
+	return nil
 }
 
-// findAccount looks up the node's access key, which may change while it runs. While there is none, the last one stands.
-func (k *Keeper) findAccount(ctx context.Context) error {
-	own, err := k.Store.Account(ctx)
-	var saved map[string]bool
-	if own != "" && k.Account().Digest == nil {
-		saved = k.loadSharers(own)
+// locateNamesakes asks the node's own server for the buckets of the nodes that match only locally.
+func (k *Keeper) locateNamesakes(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	a := &k.accounts
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.own == nil {
+		return
 	}
-	k.accounts.mutex.Lock()
-	defer k.accounts.mutex.Unlock()
-	maps.Copy(k.accounts.sharers, saved)
-	if k.accounts.known = true; own != "" {
-		k.accounts.own = own
+	for node, claim := range a.claims {
+		if _, onlyLocally := claim.matches(node, *a.own); onlyLocally {
+			asking.Go(func() {
+				here, err := k.Store.ServerMayHave(ctx, claim.Bucket, usersFolder+"/"+node)
+				a.mutex.Lock()
+				defer a.mutex.Unlock()
+				if err == nil && a.claims[node].lasting() == claim.lasting() {
+					a.here[node] = here
+				}
+			})
+		}
 	}
-	return err
 }
 
 // Account answers from memory. The Keeper may be nil.
@@ -65,71 +75,115 @@ func (k *Keeper) Account() AccountClaim {
 		return AccountClaim{}
 	}
 	k.accounts.mutex.Lock()
-	defer k.accounts.mutex.Unlock()
-	return AccountClaim{Pending: !k.accounts.known, Digest: digestOf(k.Name, k.accounts.own)}
+	own := k.accounts.own
+	k.accounts.mutex.Unlock()
+	if own == nil {
+		return AccountClaim{Pending: true}
+	}
+	claim := AccountClaim{Key: digestOf(k.Name, own.Key), Owner: digestOf(k.Name, own.Owner), KeepsAll: len(k.Ledger.Remote()) == 0}
+	if own.Key.Local || own.Owner.Local {
+		claim.Bucket = k.Store.Name()
+	}
+	return claim
 }
 
-// CompareAccount notes whether another node has this one's access key. If it cannot tell yet, the other's copy must not count.
-func (k *Keeper) CompareAccount(node string, claim AccountClaim) (compared bool) {
-	defer k.saveSharers()
+// NoteAccount takes another node's claim. While that is pending, its last one stands.
+func (k *Keeper) NoteAccount(node string, claim AccountClaim) {
+	if claim.Pending {
+		return
+	}
+	defer k.saveClaims()
 	a := &k.accounts
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if claim.Pending || !a.known {
-		return false
+	if last := a.claims[node]; last.Owner != claim.Owner || last.Bucket != claim.Bucket {
+		delete(a.here, node)
 	}
-	shares := a.sharers[node] // A node that has no key now may have the same one again.
-	if len(claim.Digest) > 0 {
-		shares = a.own != "" && bytes.Equal(claim.Digest, digestOf(node, a.own))
-	}
-	if shares != a.sharers[node] {
-		a.unsaved.Store(true)
-	}
-	if delete(a.sharers, node); shares {
-		a.sharers[node] = true
-	}
-	return true
+	a.claims[node] = claim
 }
 
-// saveSharers stores any change, since a sharer that is down at the next start cannot be asked again.
-func (k *Keeper) saveSharers() {
-	a := &k.accounts
-	a.saving.Lock()
-	defer a.saving.Unlock()
-	if !a.unsaved.Swap(false) {
-		return
+// shares needs the mutex.
+func (a *accounts) shares(node string) (shares, known bool) {
+	claim, heard := a.claims[node]
+	if !heard || a.own == nil {
+		return false, false
 	}
-	note := k.Account().Digest
-	for _, name := range a.claimants() {
-		note = entry.AppendBytes(note, name)
+	matches, onlyLocally := claim.matches(node, *a.own)
+	if !onlyLocally {
+		return matches, true
 	}
-	if err := k.Ledger.SaveSharers(note); err != nil {
-		a.unsaved.Store(true)
-		k.Log.Warn("the node cannot note who shares its bucket's access key, and will try again", "cause", err)
-	}
+	shares, known = a.here[node]
+	return shares, known
 }
 
-// loadSharers returns the nodes that were saved, unless this one had another account then.
-func (k *Keeper) loadSharers(own string) map[string]bool {
-	note, err := k.Ledger.Sharers()
-	if err != nil {
-		k.Log.Warn("the node cannot read who shared its bucket's access key, and must ask the others again", "cause", err)
-	}
-	names, sameAccount := bytes.CutPrefix(note, digestOf(k.Name, own))
-	sharers := map[string]bool{}
-	for r := entry.NewReader(names); sameAccount && r.Len() > 0 && r.Err() == nil; {
-		sharers[string(r.Bytes(math.MaxInt16))] = true
-	}
-	return sharers
-}
-
+// claimants returns the nodes that have this one's account.
 func (a *accounts) claimants() []string {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return slices.Sorted(maps.Keys(a.sharers))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.claims)), func(node string) bool {
+		shares, _ := a.shares(node)
+		return !shares
+	})
 }
 
-// corroborated returns some nodes if they belong to more than one member. An access key is no secret, so one member's claim
+func (a *accounts) mayHaveDropped(node string) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !a.claims[node].KeepsAll
+}
+
+// uncompared returns the present and coming voters that may have this node's account, for all that it knows.
+func (k *Keeper) uncompared() (names []string) {
+	listed := k.Listed()
+	k.accounts.mutex.Lock()
+	for _, p := range listed {
+		if _, known := k.accounts.shares(p.Name); !known && p.Role != governance.Observer {
+			names = append(names, p.Name)
+		}
+	}
+	k.accounts.mutex.Unlock()
+	return k.rivalsAmong(names)
+}
+
+// saveClaims stores any change, since a node that is down at the next start cannot be asked again.
+func (k *Keeper) saveClaims() {
+	a := &k.accounts
+	a.saving.Lock()
+	defer a.saving.Unlock()
+	own := k.Account()
+	note := []byte(own.Owner)
+	a.mutex.Lock()
+	for _, node := range slices.Sorted(maps.Keys(a.claims)) {
+		note = a.claims[node].lasting().Append(entry.AppendBytes(note, node))
+	}
+	a.mutex.Unlock()
+	if own.Pending || bytes.Equal(note, a.saved) {
+		return
+	}
+	if err := k.Ledger.SaveSharers(note); err != nil {
+		k.Log.Warn("the node cannot note the accounts of the others' buckets, and will try again", "cause", err)
+		return
+	}
+	a.saved = note
+}
+
+// loadClaims returns the claims that were saved, unless this node's bucket had another owner then. Others may have made the same move.
+func (k *Keeper) loadClaims(own bucket.Account) map[string]AccountClaim {
+	note, err := k.Ledger.Sharers()
+	if err != nil {
+		k.Log.Warn("the node cannot read what it knew of the accounts of the others' buckets, and must ask them again", "cause", err)
+	}
+	note, sameOwner := bytes.CutPrefix(note, []byte(digestOf(k.Name, own.Owner)))
+	claims := map[string]AccountClaim{}
+	for r := entry.NewReader(note); sameOwner && r.Len() > 0 && r.Err() == nil; {
+		if node, claim := string(r.Bytes(math.MaxInt16)), ReadAccountClaim(&r); r.Err() == nil {
+			claims[node] = claim
+		}
+	}
+	return claims
+}
+
+// corroborated returns some nodes if they belong to more than one member. An account is no secret, so one member's claim
 // to it must not be enough to make a node give up its remote packs.
 func corroborated(claimants []string, listed []governance.Peer) []string {
 	owners := map[string]bool{}

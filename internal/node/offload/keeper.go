@@ -4,7 +4,7 @@
 //
 //   - The node has just read the whole pack back, and checked each entry against its own tree (ledger.Rely). No other
 //     node's word stands in for that.
-//   - A bucket, or all that one access key opens, is the copy of one node only (yields), so nodes that hold a range hold it in different places.
+//   - A bucket, or all that one account owns, is the copy of one node only (yields), so nodes that hold a range hold it in different places.
 //   - The range is plentiful, so the node can get it again if its bucket loses it.
 //
 // A pack that the bucket has lost is a hole like any other. docs/bucket.md is the operator's side of this.
@@ -88,7 +88,7 @@ var errUnasked = errors.New("the bucket has yet to answer")
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, inventory: inventory{byFirst: map[uint64][]item{}}, busy: map[uint64]context.CancelFunc{}, failures: map[uint64]failure{}}
 	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}}
-	k.accounts.sharers = map[string]bool{}
+	k.accounts.claims, k.accounts.here = map[string]AccountClaim{}, map[string]bool{}
 	k.probed.Store(&probe{err: errUnasked})
 	k.planned.Store(&plan{})
 	return k
@@ -161,7 +161,7 @@ func (k *Keeper) self() (governance.Peer, bool) {
 	return governance.Peer{Name: k.Name}, false
 }
 
-// rivals returns the nodes whose copy may be in this node's bucket, or under its access key.
+// rivals returns the nodes whose copy may be in this node's bucket, or under its account.
 func (k *Keeper) rivals() []string {
 	return k.rivalsAmong(slices.Concat(k.probed.Load().users, k.accounts.claimants()))
 }
@@ -190,8 +190,12 @@ func (k *Keeper) goesOnRelying() bool {
 	return k.KeepBytes > 0 && !yields(k.Name, k.lastingRivals(sharers))
 }
 
-// relies tells whether the bucket may become the node's only copy of anything more.
-func (k *Keeper) relies() bool { return k.KeepBytes > 0 && !yields(k.Name, k.rivals()) }
+// relies tells whether the bucket may become the node's only copy of anything more. Even the first node of an account
+// must wait while another may have dropped packs under it, since one member's word does not make that node fetch them back.
+func (k *Keeper) relies() bool {
+	return k.KeepBytes > 0 && len(k.uncompared()) == 0 && !yields(k.Name, k.rivals()) &&
+		!slices.ContainsFunc(k.lastingRivals(k.accounts.claimants()), k.accounts.mayHaveDropped)
+}
 
 // isPlentiful tells whether the voters hold a span well enough for the node to do without it on its disk.
 func (k *Keeper) isPlentiful(span ledger.Span) bool {

@@ -86,6 +86,8 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 		Signed: func(*entry.Certificate) bool { return true }, Yield: func(context.Context, int) {},
 	})
 	l.UseBucket(r.Store)
+	r.NoteAccount("b1", AccountClaim{})
+	r.NoteAccount("c1", AccountClaim{})
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	running.Go(func() { r.Run(ctx) })

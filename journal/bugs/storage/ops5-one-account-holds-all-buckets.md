@@ -1,6 +1,6 @@
 # Buckets under one account count as separate copies
 
-**Found by** a review of the manual, and shown on real nodes by an independent test of the operator's tools. Both were by a model. **It is fixed for one access key, and open for several keys of one account.**
+**Found by** a review of the manual, and shown on real nodes by an independent test of the operator's tools. Both were by a model. This fix is for one access key. [A later one](one-account-holds-all-buckets.md) is for several keys of one account.
 
 **How it showed.** Four nodes each had a bucket on one server, under one access key. All dropped their first pack, and `status` counted four copies. That key deleted the four objects, and the entries were lost.
 
@@ -15,12 +15,6 @@ A node that has yet to find its credentials says so, and is not counted meanwhil
 - **Packs come back only on the word of two members.** A liar may know an access key. Alone it can stop that node's further drops, with a warning that names it, until the key is changed. It cannot turn the node's remote packs into holes.
   So two members that had dropped packs under one key before this fix are warned, and still count twice. A third member had those packs when they were dropped.
 
-**Why no fix is complete.** Who can delete from a bucket is not something that S3 tells a node. One account can give each bucket a key or a role of its own, a policy can give a stranger the right to delete, and an organisation can own many
-accounts. The same is true of disks: four machines in one cloud account are four copies that one key can delete.
+**Tests.** `TestBucketsUnderOneAccount` has real nodes take their history back, and then deletes the buckets. Before the fix it showed the symptom under one key. `TestACopyUnderTheSameAccessKeyIsNoGroundForADrop` has the claims.
 
-**Rejected.** A listing may name each object's owner. But a server may give one name for all its customers, whose nodes could then never drop a pack, whatever they changed. No provider was at hand to test that on.
-
-**Tests.** `TestBucketsUnderOneAccount` has real nodes take their history back under one key, and then deletes the buckets. Its first part, with a key for each node, is the expected failure `one-account-holds-all-buckets`.
-Before the fix, that part showed the same symptom under one key. `TestACopyUnderTheSameAccessKeyIsNoGroundForADrop` has the claims.
-
-**Cost.** One more round trip in each census. Nodes of 0.4.0 give no digest, and count as separate.
+**Cost.** One more round trip in each census.

@@ -12,7 +12,7 @@ It did not fetch them back, so one key could delete two of the counted copies. T
 **Rejected.** Dropping nothing until every earlier node has answered needs no file. But one member's long outage would then fill the disk of every node that restarts meanwhile.
 Fetching packs back on one member's word would let that member fill another's disk, since an access key is no secret.
 
-**Still open.** [A key that the node has never heard of](shared-key-unheard.md).
+**Fixed later.** [A key that the node has never heard of](shared-key-unheard.md).
 
 **Where else.** A shared bucket remembers its users under `nodes/`.
 
