@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/lab/effort"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
 // commits are those of the past releases.
@@ -32,15 +33,28 @@ func earlier(t *testing.T, release string) string {
 		effort.Lack(t, "commit "+commits[release]+", which is release "+release)
 	}
 	dir := filepath.Join(buildDir, release)
-	build, _ := builds.LoadOrStore(release, sync.OnceValue(func() error {
-		// With -trimpath the build cache serves any folder.
-		command := exec.Command("sh", "-ec", `mkdir "$1"; git -C ../../.. archive "$0" | tar -x -C "$1"
-			CGO_ENABLED=0 go -C "$1" build -race=false -trimpath -buildvcs=false ./cmd/tidewater`, commits[release], dir)
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("building release %s: %w\n%s", release, err, output)
-		}
-		return nil
-	}))
+	build, _ := builds.LoadOrStore(release, sync.OnceValue(func() error { return buildRelease(release, dir) }))
 	check(t, build.(func() error)())
 	return filepath.Join(dir, "tidewater")
+}
+
+func buildRelease(release, dir string) error {
+	unpack := exec.Command("sh", "-ec", `mkdir "$1"; git -C ../../.. archive "$0" | tar -x -C "$1"`, commits[release], dir)
+	if output, err := unpack.CombinedOutput(); err != nil {
+		return fmt.Errorf("unpacking release %s: %w\n%s", release, err, output)
+	}
+	args := []string{"-C", dir, "build", "-race=false", "-trimpath", "-buildvcs=false"} // With -trimpath the build cache serves any folder.
+	if waitsAfterOutages := release != "0.1.0"; waitsAfterOutages {
+		flag, err := localnettest.AgelessFlag(dir, dir)
+		if err != nil {
+			return err
+		}
+		args = append(args, flag)
+	}
+	build := exec.Command("go", append(args, "./cmd/tidewater")...)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("building release %s: %w\n%s", release, err, output)
+	}
+	return nil
 }

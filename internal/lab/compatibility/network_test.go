@@ -39,7 +39,7 @@ type revived struct {
 // revive gives the nodes free ports, since those in the stored ledger may be in use. Unless code is empty, this build
 // reports that code version, so that it can pass for one that the stored network has or has not accepted.
 func revive(t *testing.T, archive, code string) revived {
-	n := revived{t: t, dir: unpack(t, archive), binary: localnettest.Release(t, code), code: cmp.Or(code, version.Code)}
+	n := revived{t: t, dir: unpack(t, archive), binary: localnettest.Ageless(t, code), code: cmp.Or(code, version.Code)}
 	localnettest.TakeTurn(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/bucket/buckettest"
@@ -36,7 +37,13 @@ func TestWhatWaitedInARecoveredNetworkOf040IsFinishedUnderTheNewestRules(t *test
 		t.Fatalf("these instructions wait: %v", waiting.Items)
 	}
 	n.run("instruction approve " + waiting.Items[0].ID + " --as checker")
-	n.run("bill take shipper1/OFFERED --as net/members/bank2")
+	take := "bill take shipper1/OFFERED --as net/members/bank2"
+	mayHaveLapsed := time.Now().After(time.Date(2027, time.April, 9, 0, 0, 0, 0, time.UTC)) // No offer lasts over 90 days.
+	if mayHaveLapsed && strings.Contains(string(n.runOn(n.binary, "bill show shipper1/OFFERED --json"+auditor)), "offer_lapsed") {
+		n.run("bill offer shipper1/OFFERED --to bank2 --endorse --as net/members/bank3")
+		take += " --version 3"
+	}
+	n.run(take)
 	for _, number := range []string{"APPROVED", "WAITING", "OFFERED"} { // Only their holder can move them.
 		n.run("bill transfer shipper1/" + number + " --to bank3 --as net/members/bank2")
 	}

@@ -10,5 +10,9 @@
 
 A second reader, a model, found the test as strict as before.
 
-**What remains.** The wait grows with the square of the pause, and passes a command's 10 s at 30 days. By that reader's estimate, other tests of this package begin to fail on 2027-02-05, and this one on 2027-03-23.
-A stored offer also lapses by 2027-04-09. The tests need clocks that start at their fixtures' dates.
+**The same mistake elsewhere.** Every release's wait grows with the square of the pause, so by that reader's estimate all tests of stored networks would have begun to fail within four weeks. A stored offer would have lapsed after three months.
+Those tests now build each release with that one constant set to zero (`localnettest.Ageless`), which leaves the least wait. The simulator tests the wait itself. An offer that has lapsed is made again.
+
+**Ways not taken.** Founding fresh networks with the old programs would drop the stored files, which are the point. Setting the programs' clocks back would break the signatures of S3.
+
+**Test.** The package was run with a copy of Go whose `time.Now` is two years ahead, but for the test that needs S3.

@@ -23,34 +23,40 @@ func Binary(t testing.TB) string {
 	return Release(t, "")
 }
 
-var builds sync.Map // of program and code version to func() (string, error)
+// target is what to build. An empty code keeps the source's code version.
+type target struct {
+	program, code string
+	ageless       bool
+}
+
+var builds sync.Map // of target to func() (string, error)
 
 // Release is Binary with another code version.
 func Release(t testing.TB, code string) string {
 	t.Helper()
-	return built(t, "tidewater", code)
+	return built(t, target{program: "tidewater", code: code})
 }
 
 // Signer returns the path of a tidewater-pkcs11, beside Binary. It needs cgo.
 func Signer(t testing.TB) string {
 	t.Helper()
-	return built(t, "tidewater-pkcs11", "")
+	return built(t, target{program: "tidewater-pkcs11"})
 }
 
-func built(t testing.TB, program, code string) string {
+func built(t testing.TB, b target) string {
 	t.Helper()
 	effort.Medium(t)
-	once, _ := builds.LoadOrStore([2]string{program, code}, sync.OnceValues(func() (string, error) { return build(program, code) }))
+	once, _ := builds.LoadOrStore(b, sync.OnceValues(func() (string, error) { return build(b) }))
 	path, err := once.(func() (string, error))()
 	if err != nil {
-		t.Fatalf("building %s: %v", program, err)
+		t.Fatalf("building %s: %v", b.program, err)
 	}
 	return path
 }
 
 // build keeps one binary for each checkout and version, which go build leaves alone if it is current.
 // So the tests of several packages share one link step, and no run leaves a copy behind.
-func build(program, code string) (string, error) {
+func build(b target) (string, error) {
 	root, err := checkout()
 	if err != nil {
 		return "", err
@@ -62,7 +68,7 @@ func build(program, code string) (string, error) {
 		}
 		return nil
 	})
-	dir, err := scratchDir(fmt.Sprintln(code, os.Getenv("GOFLAGS"), effort.Full()))
+	dir, err := scratchDir(fmt.Sprintln(b.code, b.ageless, os.Getenv("GOFLAGS"), effort.Full()))
 	if err != nil {
 		return "", err
 	}
@@ -71,13 +77,20 @@ func build(program, code string) (string, error) {
 		return "", err
 	}
 	defer building.Close()
-	path := filepath.Join(dir, program)
+	path := filepath.Join(dir, b.program)
 	args := []string{"build", "-buildvcs=false", "-o", path}
-	if code != "" {
-		args = append(args, "-ldflags", "-X "+module+"/internal/version.Code="+code)
+	if b.code != "" {
+		args = append(args, "-ldflags", "-X "+module+"/internal/version.Code="+b.code)
 	}
-	cmd := exec.Command("go", append(args, module+"/cmd/"+program)...)
-	if program == "tidewater" && effort.Full() && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
+	if b.ageless {
+		flag, err := AgelessFlag(root, dir)
+		if err != nil {
+			return "", err
+		}
+		args = append(args, flag)
+	}
+	cmd := exec.Command("go", append(args, module+"/cmd/"+b.program)...)
+	if b.program == "tidewater" && effort.Full() && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	}
 	if output, err := cmd.CombinedOutput(); err != nil {
