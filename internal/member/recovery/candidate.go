@@ -40,7 +40,7 @@ func (d *Inputs) saveBest(ctx context.Context, dir string) (*candidate, error) {
 		if stored.Size <= best.Size {
 			break
 		}
-		later, err := d.saveFromState(ctx, dir, stored)
+		later, err := d.saveBase(ctx, dir, stored)
 		if err == nil || ctx.Err() != nil || errors.Is(err, receipt.ErrNeedsOrder) {
 			return later, err
 		}
@@ -49,21 +49,8 @@ func (d *Inputs) saveBest(ctx context.Context, dir string) (*candidate, error) {
 	return best, nil
 }
 
-func (d *Inputs) saveFromState(ctx context.Context, dir string, stored *pool.Stored) (found *candidate, err error) {
-	err = withScratchState(d.Genesis, dir, func(scratch state.Config) error {
-		from, err := d.Pool.OpenState(ctx, stored, scratch)
-		if err != nil {
-			return err
-		}
-		defer from.Close()
-		found, err = d.saveBase(ctx, dir, from)
-		return err
-	})
-	return found, err
-}
-
 // saveBase replaces the file of the base only if it succeeds.
-func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.State) (found *candidate, err error) {
+func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.Stored) (found *candidate, err error) {
 	file, err := os.Create(filepath.Join(dir, BaseFile+".new"))
 	if err != nil {
 		return nil, err
@@ -79,17 +66,14 @@ func (d *Inputs) saveBase(ctx context.Context, dir string, from *pool.State) (fo
 }
 
 // replayBest replays the best log from a pooled state or, if that is nil, from the genesis. It writes that log as the file of the base.
-func (d *Inputs) replayBest(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*candidate, error) {
+func (d *Inputs) replayBest(ctx context.Context, scratch state.Config, stored *pool.Stored, base io.Writer) (*candidate, error) {
 	if len(d.Pool.Logs) == 0 {
 		return nil, d.withAccounts(errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs"))
 	}
 	file := basefile.NewWriter(base)
-	if from != nil {
-		if err := copyState(scratch, from); err != nil {
-			return nil, err
-		} else if err := file.Start(from.Start, from.Rows, from.Earlier(basefile.BatchBytes)); err != nil {
-			return nil, err
-		}
+	from, err := d.startAt(ctx, stored, scratch, file)
+	if err != nil {
+		return nil, err
 	}
 	r, err := openReplay(scratch, d.Trust, file.Add)
 	if err != nil {

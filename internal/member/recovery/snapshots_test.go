@@ -2,17 +2,16 @@ package recovery_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/fstest"
 
 	"github.com/klauspost/compress/s2"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/state"
 )
 
@@ -26,10 +25,15 @@ func (h *history) bucket(write int, cuts ...[]byte) string {
 	list := &fstest.MapFile{Data: []byte{1, byte(len(cuts) + 1)}}
 	files, keys := fstest.MapFS{"snapshots/" + name: list}, state.KeyRange{}
 	for i, end := range append(cuts, nil) {
-		var rows bytes.Buffer
-		compressor := s2.NewWriter(&rows)
+		var plain, rows bytes.Buffer
+		compressor := s2.NewWriter(&rows, s2.WriterSnappyCompat())
 		keys = state.KeyRange{Start: keys.End, End: end}
-		check(h.t, errors.Join(snapshot.Export(compressor, keys), compressor.Close()), "")
+		check(h.t, snapshot.Export(&plain, keys), "")
+		for chunk := range slices.Chunk(plain.Bytes(), 512) { // so that a small state has many
+			must(compressor.Write(chunk))
+			check(h.t, compressor.Flush(), "")
+		}
+		check(h.t, compressor.Close(), "")
 		list.Data = entry.AppendUint(entry.AppendBytes(list.Data, end), uint64(rows.Len()))
 		files[fmt.Sprintf("rows/%s/%05d", name, i)] = &fstest.MapFile{Data: rows.Bytes()}
 	}
@@ -44,14 +48,34 @@ func TestSnapshotsThatLackDifferentRangesPastALoss(t *testing.T) {
 	h.mustKeep(55, export, one)
 	h.remove(one, "rows", "*", "00000")
 	h.remove(other, "rows", "*", "00001")
-	plan, _, err := h.planFrom(t, export, one, other)
-	check(t, err, "")
-	known.Bug(t, "plan-uses-no-part-of-a-snapshot", func() error {
-		if plan.Base.Size == h.sizeAfter(55) {
-			return nil
-		} else if !doubts(plan, one) || !doubts(plan, other) {
-			return errors.New("the plan drops writes, and does not say so")
+	plan, base := h.mustKeep(55, export, one, other)
+	h.checkInstalls(t, plan, base)
+	if plan, _ := h.mustKeep(2, export, one); !doubts(plan, one) {
+		t.Error("the plan drops writes, and does not say so")
+	}
+}
+
+func TestSnapshotsThatAreDamagedInOneRangePastALoss(t *testing.T) {
+	h := newHistory(t, 200, cargo)
+	export, one, other := h.export(newPath(t), 195), h.bucket(190), h.bucket(190)
+	h.damage(export, 3, flipBit)
+	flip := func(bucket, pattern string, tenths ...int) {
+		path := must(filepath.Glob(filepath.Join(bucket, pattern)))[0]
+		file := must(os.ReadFile(path))
+		for _, at := range tenths {
+			flipBit(file, max(len(file)*at/10, min(11, len(file)-1))) // Byte 11 is in the length of the first chunk.
 		}
-		return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size)
-	})
+		check(t, os.WriteFile(path, file, 0o600), "")
+	}
+	flip(one, "snapshots/*", 0)
+	h.mustKeep(195, export, one)
+	flip(one, "rows/*/*", 0, 5, 9)
+	flip(other, "rows/*/*", 7)
+	h.mustKeep(195, export, one, other)
+
+	disk := h.disk(newPath(t), 190, 190)
+	h.damageBundle(filepath.Join(disk, "ledger", "archive"), 0)
+	flip(disk, "state/store/*.table", 0)
+	h.mustKeep(2, export, disk)
+	h.mustKeep(195, export, disk, other)
 }

@@ -2,14 +2,12 @@ package join
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // Between them the two have every row, but neither can show that no row lies between the two pages.
@@ -22,12 +20,6 @@ func TestStatesDamagedInAdjoiningPages(t *testing.T) {
 		a.mendFrom(newHosts(t, map[string]*host{"b": b}))
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		known.Bug(t, "nodes-join-no-adjoining-pages", func() error {
-			err := a.Fetch(ctx, a.folder)
-			if errors.Is(err, context.DeadlineExceeded) {
-				return known.Symptom("the node does not mend its state: %w", err)
-			}
-			return err
-		})
+		must(t, a.Fetch(ctx, a.folder))
 	})
 }

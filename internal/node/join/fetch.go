@@ -116,6 +116,8 @@ type download struct {
 	parts  []part
 	slots  chan struct{}           // one for each range that is being received
 	failed context.CancelCauseFunc // for a failure of this node's disk
+	// unsound says where every source has last failed, or is nil.
+	unsound error
 }
 
 // part is one key range.
@@ -160,6 +162,14 @@ func (f *fetch) download(ctx context.Context, o *preface, root *entry.Root) erro
 	if err := into.Finish(); !errors.Is(err, state.ErrMismatch) {
 		return err
 	}
+	if parts := into.Reconsider(); len(parts) > 0 {
+		d.stitchAll(ctx, parts, true, &pass{})
+		if err := errors.Join(d.receiveAll(ctx), context.Cause(ctx)); err != nil {
+			return err
+		} else if err := into.Finish(); !errors.Is(err, state.ErrMismatch) {
+			return err
+		}
+	}
 	return d.correct(ctx)
 }
 
@@ -188,7 +198,7 @@ func (d *download) receiveAll(ctx context.Context) error {
 			return d.receive(l, parts[job])
 		})
 		if result.done == 0 && stalled > leaderAfterPasses {
-			d.stitchAll(ctx, parts, &result)
+			d.stitchAll(ctx, parts, refused == maxRefusedPasses-1, &result)
 		}
 		if result.done > 0 && ctx.Err() == nil {
 			stalled, refused = 0, 0
@@ -267,5 +277,5 @@ func (d *download) correct(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(errGivenUp, state.ErrMismatch)
+	return errors.Join(errGivenUp, d.unsound, state.ErrMismatch)
 }

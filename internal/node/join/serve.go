@@ -144,6 +144,12 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 		return o.append, err
 	case askRows:
 		return func(b []byte) []byte { return b }, s.pin(q.size)
+	case askRemains:
+		if err := s.pin(q.size); err != nil {
+			return nil, err
+		}
+		left, err := s.pinned.Remains(q.keys)
+		return left.Append, err
 	case askDigest:
 		if err := s.pin(q.size); err != nil {
 			return nil, err

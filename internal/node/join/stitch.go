@@ -1,8 +1,6 @@
 package join
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,32 +17,21 @@ const (
 	severalNodes = "(several nodes)"
 )
 
-var (
-	errNobodyServes = errors.New("no source serves the snapshot")
-	errNoSoundCopy  = errors.New("no source has a sound copy of the rows")
-)
+var errNobodyServes = errors.New("no source serves the snapshot")
 
-// stitcher gets a range that no one source can give whole. A source's stream ends at its first damaged page, and the
-// next source goes on from the last row that came.
-type stitcher struct {
-	*download
-	ctx   context.Context
-	names []string // in the order in which they are asked next
-	link  *link    // nil between sources
-	from  []byte
-	tried int // sources that have been asked for the rows from that key on
-}
-
-// stitchAll stitches ranges until one fails, and adds what came of that to a pass.
-func (d *download) stitchAll(ctx context.Context, parts []int, result *pass) {
+// stitchAll gets ranges that no one source can give whole, until one fails, and adds what came of that to a pass.
+//
+// As a last resort it joins the remains of bad pages too. If those lack a row, only the digest of the whole snapshot shows it,
+// and all must be fetched again. So it first gives a sound source time to come up.
+func (d *download) stitchAll(ctx context.Context, parts []int, lastResort bool, result *pass) {
 	// A source that has been mended beside this node has these very rows in a new state, and serves them only once it has pinned that.
 	if d.OldState != nil {
 		askEach(ctx, d.Node, d.everyone(), request{kind: askPin}, (*entry.Reader).Uint)
 	}
 	for _, i := range parts {
-		err := d.stitch(ctx, i)
-		if errors.Is(err, errNoSoundCopy) {
-			result.refused, result.err = true, err
+		err := d.stitch(ctx, i, lastResort)
+		if errors.Is(err, state.ErrNoSoundCopy) {
+			result.refused, result.err, d.unsound = true, err, err
 		}
 		if err != nil {
 			return
@@ -54,50 +41,66 @@ func (d *download) stitchAll(ctx context.Context, parts []int, result *pass) {
 }
 
 // stitch receives range i from all sources in turn.
-func (d *download) stitch(ctx context.Context, i int) error {
-	s := &stitcher{download: d, ctx: ctx, names: d.everyone()}
-	defer s.hangUp()
-	digest, err := d.into.ReceivePieces(i, s.next)
-	switch p := &d.parts[i]; {
+func (d *download) stitch(ctx context.Context, i int, lastResort bool) error {
+	var sources []*remoteCopy
+	for _, name := range d.everyone() {
+		sources = append(sources, &remoteCopy{download: d, ctx: ctx, name: name, lastResort: lastResort})
+	}
+	p := &d.parts[i]
+	p.source = ""
+	digest, err := d.into.ReceiveJoined(i, func(yield func(state.Copy) bool) {
+		for _, source := range sources {
+			if !source.gone && !yield(source) {
+				return
+			}
+		}
+	})
+	switch unsound := errors.Is(err, state.ErrNoSoundCopy); {
 	case err == nil:
 		p.source, p.digest = severalNodes, digest
 		p.received.Store(p.keys.Bytes)
-	case errors.Is(err, state.ErrBadSnapshot):
-		d.ban(s.link.name, err)
-	case !errors.Is(err, errNobodyServes) && !errors.Is(err, errNoSoundCopy):
+	case unsound && !slices.ContainsFunc(sources, func(c *remoteCopy) bool { return !c.gone }):
+		return errNobodyServes
+	case !unsound && !errors.Is(err, state.ErrBadSnapshot):
 		d.failed(fmt.Errorf("storing a snapshot: %w", err))
 	}
 	return err
 }
 
-// next returns the next source's stream of the rest.
-func (s *stitcher) next(rest state.KeyRange) (*bufio.Reader, error) {
-	if !bytes.Equal(rest.Start, s.from) {
-		s.from, s.tried = bytes.Clone(rest.Start), 0
-	}
-	for s.hangUp(); s.tried < len(s.names); s.hangUp() {
-		name := s.names[0]
-		s.names = slices.Delete(s.names, 0, 1)
-		var err error
-		if s.link, err = s.dial(s.ctx, s.ctx, name); err == nil {
-			_, err = ask(s.link, request{kind: askRows, size: s.size, keys: rest}, func(*entry.Reader) any { return nil })
-		}
-		if err == nil {
-			s.names, s.tried = append(s.names, name), s.tried+1
-			return s.link.reader, nil
-		}
-	}
-	if len(s.names) == 0 {
-		return nil, errNobodyServes
-	}
-	return nil, fmt.Errorf("%w from key %.60q on", errNoSoundCopy, rest.Start)
+// remoteCopy is a source's snapshot as a state.Copy. Each call has a link of its own, since a source hangs up at a bad page.
+type remoteCopy struct {
+	*download
+	ctx        context.Context
+	name       string
+	lastResort bool
+	gone       bool // it cannot be reached, or does not serve the snapshot
 }
 
-func (s *stitcher) hangUp() {
-	if s.link != nil {
-		s.link.close()
-		s.link = nil
+func (c *remoteCopy) Rows(rest state.KeyRange, _ []byte, visit func(key, value []byte) error) error {
+	l, err := c.dial(c.ctx, c.ctx, c.name)
+	if err == nil {
+		defer l.close()
+		_, err = ask(l, request{kind: askRows, size: c.size, keys: rest}, func(*entry.Reader) any { return nil })
 	}
+	if c.gone = err != nil; c.gone {
+		return err
+	}
+	if err = state.ReadRows(l.reader, visit); errors.Is(err, state.ErrBadSnapshot) {
+		c.ban(c.name, err)
+	}
+	return err
+}
+
+func (c *remoteCopy) Remains(rest state.KeyRange) (state.Remains, error) {
+	if !c.lastResort {
+		return state.Remains{}, state.ErrNoSoundCopy
+	}
+	l, err := c.dial(c.ctx, c.ctx, c.name)
+	if err != nil {
+		return state.Remains{}, err
+	}
+	defer l.close()
+	return ask(l, request{kind: askRemains, size: c.size, keys: rest}, state.ReadRemains)
 }
 
 // dialOwnDisk returns a link on which the node serves itself. Closing it waits for that to end.

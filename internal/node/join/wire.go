@@ -32,6 +32,7 @@ const (
 	askHashes                         // the hashes that it knows of some subtrees
 	askPin                            // have the source pin its state as it is; the reply is the size of its old state, or 0
 	askAccount                        // a digest of its bucket's access key
+	askRemains                        // what is left of a damaged snapshot at the beginning of a key range
 )
 
 type request struct {

@@ -27,7 +27,7 @@ func TestVoteIsRefusedAsLateOnlyOnceTheLedgerHasPassedItsDeadline(t *testing.T) 
 // Any other error is taken for a failure of the joiner's own disk, and stops it.
 func TestOverlongLengthInASnapshotIsBlamedOnItsSource(t *testing.T) {
 	stream := bufio.NewReader(bytes.NewReader(bytes.Repeat([]byte{0x80}, 20)))
-	if err := readRows(stream, nil); !errors.Is(err, ErrBadSnapshot) {
+	if err := ReadRows(stream, nil); !errors.Is(err, ErrBadSnapshot) {
 		t.Fatal(err)
 	}
 }

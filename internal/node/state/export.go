@@ -121,28 +121,43 @@ func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
 // one, since the receiver cannot hash a row without that. The digest covers it.
 var switchKey = append([]byte{progressPrefix}, "switch"...)
 
+// IsExportHead tells whether a key of an Export is no row's, but says something of them all.
+func IsExportHead(key []byte) bool { return bytes.Equal(key, switchKey) }
+
+// Rows implements Copy.
+func (s *Snapshot) Rows(r KeyRange, _ []byte, visit func(key, value []byte) error) (refused error) {
+	if s.since != 0 && s.since != notSwitched {
+		if err := visit(switchKey, entry.AppendUint(nil, s.since)); err != nil {
+			return err
+		}
+	}
+	err := s.visit(r, func(key, value []byte) bool {
+		refused = visit(key, value)
+		return refused == nil
+	})
+	return errors.Join(err, refused)
+}
+
 // Export writes the rows of a range in order: each is its key and its value, after their lengths
 // as varints. An empty key ends the stream. At damage it writes the rows before that, and no end.
 func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
 	const chunkBytes = 256 << 10
 	chunk := make([]byte, 0, chunkBytes+1024)
-	if s.since != 0 && s.since != notSwitched {
-		chunk = entry.AppendBytes(entry.AppendBytes(chunk, switchKey), entry.AppendUint(nil, s.since))
-	}
 	var writeErr error
-	err := s.visit(r, func(key, value []byte) bool {
+	err := s.Rows(r, nil, func(key, value []byte) error {
 		if chunk = entry.AppendBytes(entry.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
 			_, writeErr = w.Write(chunk)
 			chunk = chunk[:0]
 		}
-		return writeErr == nil
+		return writeErr
 	})
+	if writeErr != nil {
+		return writeErr
+	}
 	if err == nil {
 		chunk = append(chunk, 0)
 	}
-	if writeErr == nil {
-		_, writeErr = w.Write(chunk)
-	}
+	_, writeErr = w.Write(chunk)
 	return errors.Join(err, writeErr)
 }
 

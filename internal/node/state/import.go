@@ -37,6 +37,7 @@ type Import struct {
 	digest  merkle.Hash
 	builder *rowstore.Builder // nil once closed
 	parts   []importPart
+	chosen  map[string][]byte // by Reconsider
 }
 
 // importPart is what has been received of one range.
@@ -45,6 +46,7 @@ type importPart struct {
 	received bool
 	sum      rowSum
 	pieces   []listPiece
+	doubts   []doubt // of a join; they do not outlast a restart
 }
 
 // NewImport begins to build the state at size, in place of any store in the folder. It keeps the ranges that an
@@ -152,30 +154,7 @@ func (im *Import) Received(i int) (digest merkle.Hash, received bool) {
 // Receive reads one Export of range i, in place of any earlier one, and returns the digest of its
 // rows. They are synced when it returns. Different ranges may be received at once.
 func (im *Import) Receive(i int, r *bufio.Reader) (merkle.Hash, error) {
-	return im.take(i, func(add func(key, value []byte) error) error { return readRows(r, add) })
-}
-
-// ReceivePieces is Receive from several Exports. Whenever one ends early, it calls next for one of the rest of the range.
-func (im *Import) ReceivePieces(i int, next func(rest KeyRange) (*bufio.Reader, error)) (merkle.Hash, error) {
-	rest := im.parts[i].span
-	rest.Start = bytes.Clone(rest.Start)
-	return im.take(i, func(add func(key, value []byte) error) error {
-		for {
-			r, err := next(rest)
-			if err != nil {
-				return err
-			}
-			err = readRows(r, func(key, value []byte) error {
-				if !bytes.Equal(key, switchKey) {
-					rest.Start = append(append(rest.Start[:0], key...), 0)
-				}
-				return add(key, value)
-			})
-			if !errors.Is(err, errEndsEarly) {
-				return err
-			}
-		}
-	})
+	return im.take(i, func(add func(key, value []byte) error) error { return ReadRows(r, add) })
 }
 
 // take writes a range's rows to a part, and notes the index rows that they imply.

@@ -21,7 +21,7 @@ func CheckSnapshot(genesis *governance.Genesis, root *entry.Root, ranges []KeyRa
 		if err != nil {
 			return err
 		}
-		rows := func(add func(key, value []byte) error) error { return readRows(r, add) }
+		rows := func(add func(key, value []byte) error) error { return ReadRows(r, add) }
 		sum, err := sumRows(genesis, span, rows, func(_, _ []byte) error { return nil })
 		if err != nil {
 			return fmt.Errorf("range %d: %w", i, err)

@@ -18,8 +18,8 @@ const (
 
 var errEndsEarly = errors.New("the snapshot ends early")
 
-// readRows reads what Snapshot.Export wrote. The bytes are only lent.
-func readRows(r *bufio.Reader, visit func(key, value []byte) error) (err error) {
+// ReadRows reads what Snapshot.Export wrote. The bytes are only lent.
+func ReadRows(r *bufio.Reader, visit func(key, value []byte) error) (err error) {
 	var key, value []byte
 	for first := true; ; first = false {
 		if key, err = readField(r, key, maxKeyBytes); err != nil || len(key) == 0 {
@@ -56,4 +56,4 @@ func readField(r *bufio.Reader, buffer []byte, limit uint64) ([]byte, error) {
 }
 
 // SkipRows reads one Export, and drops it.
-func SkipRows(r *bufio.Reader) error { return readRows(r, func(_, _ []byte) error { return nil }) }
+func SkipRows(r *bufio.Reader) error { return ReadRows(r, func(_, _ []byte) error { return nil }) }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -98,6 +97,14 @@ func TestTheDigestFollowsTheRowsThroughTheSwitch(t *testing.T) {
 	}
 }
 
+// breakingOff is a copy whose streams end early.
+type breakingOff struct{ *Snapshot }
+
+func (c breakingOff) Rows(rest KeyRange, _ []byte, visit func(key, value []byte) error) error {
+	stream := exported(c.Snapshot, rest)
+	return ReadRows(reader(stream[:min(len(stream), 20_000)]), visit)
+}
+
 func TestASourceCannotLieAboutTheSwitch(t *testing.T) {
 	s := newSwitching(t)
 	s.save(s.vote.Member, s.vote.Write)
@@ -107,10 +114,7 @@ func TestASourceCannotLieAboutTheSwitch(t *testing.T) {
 	im := s.newImport(size, vfs.NewMem(), someRanges)
 	defer im.Close()
 	receiveInPieces := func(i int) {
-		must(im.ReceivePieces(i, func(rest KeyRange) (*bufio.Reader, error) {
-			stream := exported(snapshot, rest)
-			return reader(stream[:min(len(stream), 20_000)]), nil
-		}))
+		must(im.ReceiveJoined(i, slices.Values([]Copy{breakingOff{snapshot}})))
 	}
 	for i := range someRanges {
 		receiveInPieces(i)

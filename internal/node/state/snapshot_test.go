@@ -245,7 +245,7 @@ func FuzzImport(f *testing.F) {
 			return
 		}
 		var got []Row
-		check(t, readRows(reader(stream), func(key, value []byte) error {
+		check(t, ReadRows(reader(stream), func(key, value []byte) error {
 			got = append(got, Row{bytes.Clone(key), bytes.Clone(value)})
 			return nil
 		}))

@@ -2,50 +2,111 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state"
 )
 
-// open returns the rows of a stored state as they are at the end of s. root is the stored state's last entry, and history has what follows it.
-func (s *State) open(ctx context.Context, stored *Stored, root *entry.Root, history state.History, scratch state.Config) (_ *state.Snapshot, err error) {
-	if scratch.Dir, err = os.MkdirTemp(scratch.Dir, "copy-"); err != nil {
-		return nil, err
+// ImportState builds a stored state in an empty folder, and checks it against its root entry. Rows that are damaged in it
+// come from the pool's other states.
+func (p *Pool) ImportState(ctx context.Context, stored *Stored, into state.Config) (*State, error) {
+	s := p.stretch(stored.Size, stored.Size)
+	if s == nil {
+		return nil, errors.New("the pool lacks the entries or the hashes just before it")
 	}
-	if err := stored.fetch(ctx, root, scratch); err != nil {
-		return nil, err
-	}
-	salvage, err := state.OpenSalvage(scratch, history, s.Start.End())
+	s.base = stored.base
+	m := &mending{pool: p, target: s, scratch: into}
+	defer m.close()
+	own, err := m.open(ctx, stored, s.root, s)
 	if err != nil {
 		return nil, err
 	}
-	s.closers = append(s.closers, salvage.Close)
-	rows, err := salvage.OpenSnapshot(s.Start.End())
-	if err == nil {
-		s.closers = append(s.closers, rows.Close)
+	others := sync.OnceValue(func() []state.Copy { return m.openOthers(ctx, stored) })
+	copies := func(yield func(state.Copy) bool) {
+		if ctx.Err() == nil && yield(own) {
+			slices.Values(others())(yield)
+		}
 	}
-	return rows, err
+	im, err := state.NewImport(into, stored.Size, s.root, []state.KeyRange{{}})
+	if err != nil {
+		return nil, err
+	}
+	defer im.Close()
+	for first := true; ; first = false {
+		if _, err := im.ReceiveJoined(0, copies); err != nil {
+			return nil, err
+		} else if err = im.Finish(); !errors.Is(err, state.ErrMismatch) {
+			return s, err
+		} else if !first || len(im.Reconsider()) == 0 {
+			return nil, fmt.Errorf("it is damaged, and the pool's other states do not make up for that: %w", err)
+		}
+	}
+}
+
+// mending opens the copies from which a state is built.
+type mending struct {
+	pool    *Pool
+	target  *State
+	scratch state.Config
+	closers []func()
+}
+
+func (m *mending) close() {
+	for _, closer := range slices.Backward(m.closers) {
+		closer()
+	}
+}
+
+// open returns the rows of a stored state as they are at the target. root is the stored state's last entry, and history has what follows it.
+func (m *mending) open(ctx context.Context, stored *Stored, root *entry.Root, history state.History) (_ state.Copy, err error) {
+	scratch, size := m.scratch, m.target.Start.End()
+	if scratch.Dir, err = os.MkdirTemp(scratch.Dir, "copy-"); err != nil {
+		return nil, err
+	}
+	remove := func() { _ = os.RemoveAll(scratch.Dir) } // The caller removes all in the end.
+	m.closers = append(m.closers, remove)
+	if err := stored.fetch(ctx, root, scratch); err != nil {
+		if remove(); stored.damaged == nil || stored.Size != size {
+			return nil, err
+		}
+		stored.Source.Note(err)
+		return stored.damaged(ctx)
+	}
+	salvage, err := state.OpenSalvage(scratch, history, size)
+	if err != nil {
+		return nil, err
+	}
+	m.closers = append(m.closers, salvage.Close)
+	rows, err := salvage.OpenSnapshot(size)
+	if err != nil {
+		return nil, err
+	}
+	m.closers = append(m.closers, rows.Close)
+	return rows, nil
 }
 
 // openOthers brings each state that it can to the size of a damaged one, since only rows of one size add up to a digest.
-func (p *Pool) openOthers(ctx context.Context, s *State, damaged *Stored, scratch state.Config) (others []*state.Snapshot) {
-	for _, stored := range p.States() {
+func (m *mending) openOthers(ctx context.Context, damaged *Stored) (others []state.Copy) {
+	for _, stored := range m.pool.States() {
 		if stored == damaged || stored.Size > damaged.Size {
 			continue
 		}
 		var history state.History
-		if between := p.stretch(stored.Size, damaged.Size); between != nil {
+		if between := m.pool.stretch(stored.Size, damaged.Size); between != nil {
 			history = between
-		} else if s.disk != nil { // The entries may be too many to hold in memory.
-			history = s.disk
+		} else if m.target.disk != nil { // The entries may be too many to hold in memory.
+			history = m.target.disk
 		}
-		at := p.stretch(stored.Size, stored.Size)
+		at := m.pool.stretch(stored.Size, stored.Size)
 		if at == nil || history == nil {
 			continue
 		}
-		if rows, err := s.open(ctx, stored, at.root, history, scratch); err != nil {
+		if rows, err := m.open(ctx, stored, at.root, history); err != nil {
 			stored.Source.Note(fmt.Errorf("its state after %d entries cannot mend a later one: %w", stored.Size, err))
 		} else {
 			others = append(others, rows)

@@ -2,52 +2,29 @@ package pool
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"iter"
 	"slices"
-	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
-	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
 
-// State is the rows at a root entry. Nothing about it is checked.
+// State is the history around a stored state. Nothing shows yet that it was committed.
 type State struct {
 	Start *ledger.Stretch // it ends with that root entry
-	Rows  *state.Snapshot
 
-	root    *entry.Root
-	base    *basefile.Index // as in Stored
-	closers []func()
+	root *entry.Root
+	base *basefile.Index // as in Stored
 	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
 	disk   *ledger.Ledger
 	run    *Run
 	hashes pack.Hashes
 }
 
-// OpenState opens a stored state, with an empty folder to work in. Rows that are damaged in it come from the pool's other states.
-// The caller closes the result.
-func (p *Pool) OpenState(ctx context.Context, stored *Stored, scratch state.Config) (*State, error) {
-	s := p.stretch(stored.Size, stored.Size)
-	if s == nil {
-		return nil, errors.New("the pool lacks the entries or the hashes just before it")
-	}
-	s.base = stored.base
-	rows, err := s.open(ctx, stored, s.root, s, scratch)
-	if err != nil {
-		s.Close()
-		return nil, err
-	}
-	s.Rows = rows.MendedBy(sync.OnceValue(func() []*state.Snapshot { return p.openOthers(ctx, s, stored, scratch) }))
-	return s, nil
-}
-
-// stretch returns a State without rows that ends at a size, and has the entries from an earlier size on. It prefers a disk's.
+// stretch returns a State that ends at a size, and has the entries from an earlier size on. It prefers a disk's.
 func (p *Pool) stretch(earlier, size uint64) (s *State) {
 	for _, log := range p.Logs {
 		if _, isDisk := log.reader.(*opened); s == nil || isDisk && s.disk == nil {
@@ -55,13 +32,6 @@ func (p *Pool) stretch(earlier, size uint64) (s *State) {
 		}
 	}
 	return s
-}
-
-// Close lets go of the rows.
-func (s *State) Close() {
-	for _, closer := range slices.Backward(s.closers) {
-		closer()
-	}
 }
 
 // startAt takes the tree's edge from a log, as near below the earlier size as that has one, and the entries from there up to size from any log.

@@ -20,7 +20,9 @@ type Stored struct {
 	Size   uint64 // of the ledger, whose last entry is then a root entry
 	// fetch puts the state into a new folder, given that root entry.
 	fetch func(ctx context.Context, root *entry.Root, into state.Config) error
-	base  *basefile.Index // nil unless it is the start of an earlier base
+	// damaged opens what is left of a snapshot whose fetch has failed. It is nil for any other state.
+	damaged func(ctx context.Context) (state.Copy, error)
+	base    *basefile.Index // nil unless it is the start of an earlier base
 }
 
 // States returns the pool's states, the newest first.
@@ -59,6 +61,8 @@ func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Sou
 		}
 		p.addState(Stored{Source: source, Size: s.Size, fetch: func(ctx context.Context, root *entry.Root, into state.Config) error {
 			return s.Download(ctx, from, root, into, func(uint64, uint64) {})
+		}, damaged: func(ctx context.Context) (state.Copy, error) {
+			return s.OpenDamaged(ctx, from, source.Note)
 		}})
 	}
 	return err
