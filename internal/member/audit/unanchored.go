@@ -14,27 +14,43 @@ type Unanchored struct{ tiles *tiles }
 
 // OpenUnanchored takes the export to end with the last bundle in its folder, even if a run had yet to name that.
 func OpenUnanchored(dir string) (*Unanchored, error) {
-	const folder = "tile/entries"
+	bundles, err := listBundles(dir)
 	u := &Unanchored{&tiles{dir: dir}}
-	err := fs.WalkDir(os.DirFS(dir), folder, func(path string, file fs.DirEntry, err error) error {
-		if err != nil || file.IsDir() {
+	for _, b := range bundles {
+		u.tiles.size = max(u.tiles.size, b.end())
+	}
+	if err == nil && u.Size() == 0 {
+		err = errors.New("it has no entries")
+	}
+	return u, err
+}
+
+// bundleFile is a bundle in an export's folder, named or only staged.
+type bundleFile struct {
+	tile
+	file string // within that folder
+}
+
+func (b bundleFile) end() uint64 { return b.index*tileWidth + uint64(b.width) }
+
+func listBundles(dir string) (bundles []bundleFile, err error) {
+	const folder = "tile/entries"
+	err = fs.WalkDir(os.DirFS(dir), folder, func(file string, found fs.DirEntry, err error) error {
+		if err != nil || found.IsDir() {
 			return err
 		}
-		path = strings.TrimSuffix(path, stagedSuffix)
+		path := strings.TrimSuffix(file, stagedSuffix)
 		digits, width, partial := strings.Cut(strings.TrimPrefix(path, folder), ".p/")
 		name := tile{level: bundleLevel, width: tileWidth}
 		if name.index, _ = strconv.ParseUint(strings.NewReplacer("/", "", "x", "").Replace(digits), 10, 45); partial {
 			name.width, _ = strconv.Atoi(width)
 		}
 		if name.width > 0 && name.path() == path {
-			u.tiles.size = max(u.tiles.size, name.index*tileWidth+uint64(name.width))
+			bundles = append(bundles, bundleFile{name, file})
 		}
 		return nil
 	})
-	if err == nil && u.Size() == 0 {
-		err = errors.New("it has no entries")
-	}
-	return u, err
+	return bundles, err
 }
 
 // Size returns the position after the last entry.

@@ -59,8 +59,10 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 
 	from := openTiles(dir, 0, merkle.RootOf(nil))
-	var older *receipt.Anchor // the node's, if it is not ahead of the folder
+	var older *receipt.Anchor         // the node's, if it is not ahead of the folder
+	recovered := trust.Order() != nil // since the folder's anchor
 	if old, err := openToMend(dir, trust); err == nil {
+		recovered = trust.Fingerprint() != old.Trust.Fingerprint()
 		if from = old.tiles; target.Certificate.Size > from.size {
 			if _, err = Join(ctx, id, node, old.Anchor, target); err != nil {
 				err = errors.Join(err, endsInLoss(from.size, lost))
@@ -132,6 +134,11 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 	if export, err = OpenUnder(dir, trust); err != nil {
 		return nil, 0, err
+	}
+	if check || recovered {
+		if err := export.setVoidBundlesAside(); err != nil {
+			return nil, 0, fmt.Errorf("setting aside the void bundles of an earlier run: %w", err)
+		}
 	}
 	export.GivenUp = givenUp
 	return export, fetched + w.tree.Size() - first, nil
