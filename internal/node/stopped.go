@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,7 +42,7 @@ func (n *node) checkStopped() (err error) {
 	if n.register, err = peer.OpenRegister(n.home.Genesis, n.home.DirectoryPath(), slog.New(slog.DiscardHandler)); err != nil {
 		return err
 	}
-	if err := n.checkAccepted(); err != nil {
+	if err := n.lookUpAcceptance(context.Background()); err != nil {
 		return fmt.Errorf("the folder of node %s stays closed: %w", n.home.Settings.Name, err)
 	}
 	return nil

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/version"
 )
@@ -21,19 +23,32 @@ const acceptancePoll = 500 * time.Millisecond
 // accepted this release, the network could commit on neither release, and so could never hold the vote.
 func (n *node) checkAccepted() error {
 	isThis := func(c governance.Code) bool { return c.Version == version.Code }
-	// A recovery order does not list the accepted releases, so a voter that has been installed must look in its ledger.
-	mustLook := n.register.Installed().Order() != nil && n.register.Proof() == nil && n.counter.Claimed()
-	if mustLook || n.counter.OpenedByThisRelease() || slices.ContainsFunc(n.register.Directory().Codes, isThis) {
+	if n.counter.OpenedByThisRelease() || slices.ContainsFunc(n.register.Directory().Codes, isThis) {
 		return nil
 	}
 	return fmt.Errorf("as far as it knows, the members have not accepted release %[1]s. It has changed nothing, so the release that it ran before can go on. "+
 		"While that runs, vote on 'tidewater propose code --add %[1]s --supports %[2]d'", version.Code, governance.MaxApplyVersion)
 }
 
+// lookUpAcceptance is checkAccepted for a node that has just started. A recovery order does not list the accepted releases, so
+// a voter that has only that to go by first reads its ledger, without opening it.
+func (n *node) lookUpAcceptance(ctx context.Context) error {
+	objection := n.checkAccepted()
+	if objection == nil || n.register.Installed().Order() == nil || n.register.Proof() != nil || !n.counter.Claimed() {
+		return objection
+	}
+	roster, err := recovery.RosterOn(ctx, n.home.Genesis, n.register.Installed(), n.home.DataDir, entry.TimeOf(time.Now()))
+	if err != nil {
+		return fmt.Errorf("%w. Its own ledger might show that they have, but could not be read (%w): mend that, and start it again", objection, err)
+	}
+	n.register.AdmitCodes(roster)
+	return n.checkAccepted()
+}
+
 // awaitAcceptance returns once checkAccepted has no objection, or ctx ends. The vote may have passed
 // while this node was down, so it asks the others for the directory.
 func (n *node) awaitAcceptance(ctx context.Context) error {
-	objection := n.checkAccepted()
+	objection := n.lookUpAcceptance(ctx)
 	if objection == nil {
 		return nil
 	}

@@ -16,8 +16,4 @@
 
 **Cost.** One small file in the counter's folder. Before the vote, `node fill` and `node vouch` must be those of the old release.
 
-## Still open: `recovered-node-opens-too-soon`
-
-A node that has installed a recovery order, and has no proof of a later directory, opens its folder under any release. It takes no part unless that release is accepted.
-The order does not list the accepted releases, so the node has to look in its ledger. To refuse would bring back [a halt](../recovery/ops6-recovered-nodes-refuse-accepted-release.md), which is worse.
-A fix would have `recover install` store the base's releases, and was not tried. The expected failure is in `internal/lab/localnet/drill`.
+[Recovered nodes](recovered-node-opens-too-soon.md) needed a fix of their own.

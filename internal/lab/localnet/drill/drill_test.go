@@ -2,13 +2,13 @@ package drill_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/effort"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -38,7 +38,7 @@ func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	check(t, network.Down())
 	recovered, err := drill.Recover(ctx, network)
 	check(t, err)
-	known.Bug(t, "recovered-node-opens-too-soon", func() error { return startTooSoon(ctx, t, network, recovered.Plan.Set.Voters[0].Name, unaccepted) })
+	check(t, startTooSoon(ctx, t, network, recovered.Plan.Set.Voters[0].Name, unaccepted))
 	var voters []string
 	for _, voter := range recovered.Plan.Set.Voters {
 		voters = append(voters, voter.Name)
@@ -53,7 +53,7 @@ func startTooSoon(ctx context.Context, t *testing.T, network *localnet.Network, 
 	defer func() { check(t, network.Stop(node)) }()
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		if log := network.LogTail(node, 1000); strings.Contains(log, "msg=opened") {
-			return known.Symptom("%s has opened its stores under a release that is not accepted", node)
+			return fmt.Errorf("%s has opened its stores under a release that is not accepted", node)
 		} else if strings.Contains(log, "waiting for this release") {
 			return nil
 		}
