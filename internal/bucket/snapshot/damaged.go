@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/klauspost/compress/s2"
@@ -34,10 +35,12 @@ type Damaged struct {
 	read    func(object int) []byte // nil if it cannot be read
 	sound   map[int][][]byte        // the stretches of the objects that are in use
 
-	at     int    // an object that has a row below the last call's range
+	at     place  // of the last row that has lain below a call's range
 	atKey  []byte // that row's
 	resume []byte // the first key after the hole at which the last call has failed, if that is known
 }
+
+type place struct{ object, stretch, offset int }
 
 // OpenDamaged lists a snapshot's objects. note is told of each one that cannot be read.
 func (s Stored) OpenDamaged(ctx context.Context, from bucket.Source, note func(error)) (*Damaged, error) {
@@ -87,9 +90,12 @@ func soundStretches(object []byte) [][]byte {
 	return stretches
 }
 
+// stretchesOf keeps the objects around a hole in memory, since a join comes back to those for each row.
 func (d *Damaged) stretchesOf(object int) [][]byte {
-	maps.DeleteFunc(d.sound, func(i int, _ [][]byte) bool { return i < d.at || i > d.at+1 && i != object })
 	if d.sound[object] == nil {
+		maps.DeleteFunc(d.sound, func(i int, stretches [][]byte) bool {
+			return i != d.at.object && slices.ContainsFunc(stretches, func(rows []byte) bool { return len(rows) > 0 }) && i != object-1
+		})
 		d.sound[object] = soundStretches(d.read(object))
 	}
 	return d.sound[object]
@@ -98,19 +104,23 @@ func (d *Damaged) stretchesOf(object int) [][]byte {
 // Rows implements state.Copy.
 func (d *Damaged) Rows(rest state.KeyRange, last []byte, visit func(key, value []byte) error) error {
 	if d.resume = nil; bytes.Compare(d.atKey, rest.Start) >= 0 {
-		d.at, d.atKey = 0, nil
+		d.at, d.atKey = place{}, nil
 	}
-	w := &walk{Damaged: d, rest: rest, visit: visit}
-	for w.object = d.at; w.object < d.objects; w.object++ {
-		for i, stretch := range d.stretchesOf(w.object) {
-			if i > 0 { // It may begin anywhere in a row, so only a known key shows where one begins.
-				place := bytes.Index(stretch, entry.AppendBytes(nil, last))
-				if len(last) == 0 || place < 0 {
-					continue
-				}
-				stretch = stretch[place:]
+	w, from := &walk{Damaged: d, rest: rest, visit: visit}, d.at
+	for object := from.object; object < d.objects; object++ {
+		for i, stretch := range d.stretchesOf(object) {
+			w.place = place{object: object, stretch: i}
+			if object == from.object && i == from.stretch {
+				w.place = from
+			} else if object == from.object && i < from.stretch || i > 0 && len(last) == 0 {
+				continue
+			} else if i > 0 { // It may begin anywhere in a row, so only a known key shows where one begins.
+				w.offset = bytes.Index(stretch, entry.AppendBytes(nil, last))
 			}
-			err := state.ReadRows(bufio.NewReader(bytes.NewReader(stretch)), w.row)
+			if w.offset < 0 {
+				continue
+			}
+			err := state.ReadRows(bufio.NewReader(bytes.NewReader(stretch[w.offset:])), w.row)
 			if err == nil {
 				break
 			} else if errors.Is(err, errFarEnough) {
@@ -131,20 +141,23 @@ func (d *Damaged) Remains(state.KeyRange) (state.Remains, error) {
 // walk is one call of Rows.
 type walk struct {
 	*Damaged
-	rest   state.KeyRange
-	visit  func(key, value []byte) error
-	object int
-	begun  bool  // a row has been visited
-	hole   error // since the last row
+	rest    state.KeyRange
+	visit   func(key, value []byte) error
+	place          // of the next row
+	encoded []byte // scratch
+	begun   bool   // a row has been visited
+	hole    error  // since the last row
 }
 
 func (w *walk) row(key, value []byte) error {
-	order := bytes.Compare(key, w.rest.Start)
+	at, order := w.place, bytes.Compare(key, w.rest.Start)
+	w.encoded = entry.AppendBytes(entry.AppendBytes(w.encoded[:0], key), value)
+	w.offset += len(w.encoded)
 	switch {
 	case state.IsExportHead(key):
 		return w.visit(key, value)
 	case order < 0:
-		w.at, w.atKey, w.hole = w.object, append(w.atKey[:0], key...), nil
+		w.at, w.atKey, w.hole = at, append(w.atKey[:0], key...), nil
 		return nil
 	case order > 0 && w.hole != nil:
 		w.resume = bytes.Clone(key)

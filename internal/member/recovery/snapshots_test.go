@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/trade"
 )
 
 // bucket makes the copy of a bucket that has only the snapshot after a write. Each cut begins a further range.
@@ -78,4 +81,38 @@ func TestSnapshotsThatAreDamagedInOneRangePastALoss(t *testing.T) {
 	flip(disk, "state/store/*.table", 0)
 	h.mustKeep(2, export, disk)
 	h.mustKeep(195, export, disk, other)
+}
+
+func TestDamagedSnapshotsOfDifferentAgesPastALoss(t *testing.T) {
+	h := newHistory(t, 200, cargo)
+	export, older, newer := h.export(newPath(t), 195), h.bucket(150), h.bucket(190)
+	h.damage(export, 3, flipBit)
+	for i, bucket := range []string{older, newer} {
+		path := must(filepath.Glob(filepath.Join(bucket, "rows", "*", "*")))[0]
+		file := must(os.ReadFile(path))
+		check(t, os.WriteFile(path, flipBit(file, len(file)*(i+1)/2-1), 0o600), "") // The newer one loses rows that the older never had.
+	}
+	plan, base := h.mustKeep(195, export, older, newer)
+	h.checkInstalls(t, plan, base)
+}
+
+// The older snapshot lacks the records, one of which then changes. The newer one lacks the references, which follow from the entries.
+func TestSnapshotsThatEachLackRowsWhichChangedBetweenThem(t *testing.T) {
+	h := newHistory(t, 50, cargo)
+	h.write("bank1", trade.AppendRecord(h.names[0], "again", nil, false))
+	h.certificates = append(h.certificates, h.seal())
+	export, older, newer := h.export(newPath(t), 50), h.bucket(49, []byte("j"), []byte("m")), h.bucket(50, []byte("m"))
+	h.damage(export, 3, flipBit)
+	h.remove(older, "rows", "*", "00001")
+	h.remove(newer, "rows", "*", "00001")
+	plan, _, err := h.planFrom(t, export, older, newer)
+	check(t, err, "")
+	known.Bug(t, "plan-joins-no-rows-that-changed", func() error {
+		if plan.Base.Size == h.sizeAfter(50) {
+			return nil
+		} else if !doubts(plan, older) || !doubts(plan, newer) {
+			return errors.New("the plan drops writes, and does not say so")
+		}
+		return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size)
+	})
 }

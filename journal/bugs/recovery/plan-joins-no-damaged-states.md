@@ -16,7 +16,4 @@ and the other could not go on. The plan now steps to the next block when all cop
 
 **Cost.** After damage in the newest state, the plan downloads every pooled snapshot that is no newer, and needs room for them in `--out`. As in a node, an older state helps only if its replay meets none of its own bad rows.
 
-**What stays.** Each has an expected failure, and no fix has been tried.
-
-- Running nodes stop at neighbouring pages as my first attempt did (`nodes-join-no-adjoining-pages`). A source would have to tell where its next block begins, which changes the protocol.
-- A bucket's snapshot is used whole or not at all (`plan-uses-no-part-of-a-snapshot`), since only a complete import gives a store to read from.
+**Elsewhere.** [Running nodes](nodes-join-no-adjoining-pages.md) and [damaged snapshots](plan-uses-no-part-of-a-snapshot.md) needed fixes of their own.

@@ -9,11 +9,10 @@
 **Fix.** Where all copies fail, they are now joined row by row, from each block that can be read. A version that no bad page can hide goes before any other, and so does such a deletion.
 The digest of a certified root entry still decides whether the result is used. A store that is opened for salvage rebuilds a bad index from the table's pages, and does without its filter.
 
-**Looked at too.** Nodes open a state that they have set aside in the same way, so they gain the second part. They still join only by ranges (`nodes-join-no-adjoining-pages`).
+**Looked at too.** Nodes open a state that they have set aside in the same way, so they gain the second part. They gained the first [later](nodes-join-no-adjoining-pages.md).
 
 **Tests.** `TestStatesThatAreDamagedInDifferentTablesAreJoined` failed on the old code in each of its cases. `TestCopiesThatAreBadAtTheSameKeysAreJoinedRowByRow` has changed, deleted and replayed rows.
 
 **Cost.** Salvage reads a table with a bad index once more. Rows that no copy has now show as a wrong digest, and not as a bad page.
 
-**What stays.** If a row lies under a newer bad page in every copy, nothing says which copy has the latest version, or whether it was deleted. The first copy's is taken, and a plan tries each copy as the first.
-If each choice is wrong somewhere, the digest refuses them all, and the signers are told (`plan-joins-old-row-under-bad-pages`). Rows bear no dates, so only a search through all combinations could go further. That has not been tried.
+**What it left.** It could not choose among [versions that all lie under newer bad pages](plan-joins-old-row-under-bad-pages.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -20,9 +21,9 @@ func (p *Pool) ImportState(ctx context.Context, stored *Stored, into state.Confi
 		return nil, errors.New("the pool lacks the entries or the hashes just before it")
 	}
 	s.base = stored.base
-	m := &mending{pool: p, target: s, scratch: into}
+	m := &mending{pool: p, target: s, scratch: into, opened: []*Stored{stored}}
 	defer m.close()
-	own, err := m.open(ctx, stored, s.root, s)
+	own, err := m.open(ctx, stored, s.root, s, stored.Size)
 	if err != nil {
 		return nil, err
 	}
@@ -37,13 +38,23 @@ func (p *Pool) ImportState(ctx context.Context, stored *Stored, into state.Confi
 		return nil, err
 	}
 	defer im.Close()
+	if err = join(im, copies); errors.Is(err, state.ErrMismatch) {
+		if more := m.openOtherAges(ctx); len(more) > 0 { // They come last, since their rows may also mislead a join.
+			err = join(im, slices.Values(slices.Concat(slices.Collect(copies), more)))
+		}
+	}
+	if errors.Is(err, state.ErrMismatch) {
+		err = fmt.Errorf("it is damaged, and the pool's other states do not make up for that: %w", err)
+	}
+	return s, err
+}
+
+func join(im *state.Import, copies iter.Seq[state.Copy]) error {
 	for first := true; ; first = false {
 		if _, err := im.ReceiveJoined(0, copies); err != nil {
-			return nil, err
-		} else if err = im.Finish(); !errors.Is(err, state.ErrMismatch) {
-			return s, err
-		} else if !first || len(im.Reconsider()) == 0 {
-			return nil, fmt.Errorf("it is damaged, and the pool's other states do not make up for that: %w", err)
+			return err
+		} else if err = im.Finish(); !first || !errors.Is(err, state.ErrMismatch) || len(im.Reconsider()) == 0 {
+			return err
 		}
 	}
 }
@@ -53,6 +64,7 @@ type mending struct {
 	pool    *Pool
 	target  *State
 	scratch state.Config
+	opened  []*Stored
 	closers []func()
 }
 
@@ -62,9 +74,9 @@ func (m *mending) close() {
 	}
 }
 
-// open returns the rows of a stored state as they are at the target. root is the stored state's last entry, and history has what follows it.
-func (m *mending) open(ctx context.Context, stored *Stored, root *entry.Root, history state.History) (_ state.Copy, err error) {
-	scratch, size := m.scratch, m.target.Start.End()
+// open returns the rows of a stored state as they are at a size. root is the stored state's last entry, and history has what follows it.
+func (m *mending) open(ctx context.Context, stored *Stored, root *entry.Root, history state.History, size uint64) (_ state.Copy, err error) {
+	scratch := m.scratch
 	if scratch.Dir, err = os.MkdirTemp(scratch.Dir, "copy-"); err != nil {
 		return nil, err
 	}
@@ -106,10 +118,23 @@ func (m *mending) openOthers(ctx context.Context, damaged *Stored) (others []sta
 		if at == nil || history == nil {
 			continue
 		}
-		if rows, err := m.open(ctx, stored, at.root, history); err != nil {
+		if rows, err := m.open(ctx, stored, at.root, history, damaged.Size); err != nil {
 			stored.Source.Note(fmt.Errorf("its state after %d entries cannot mend a later one: %w", stored.Size, err))
 		} else {
-			others = append(others, rows)
+			others, m.opened = append(others, rows), append(m.opened, stored)
+		}
+	}
+	return others
+}
+
+// openOtherAges opens, as they are, the states that could not be brought to the target's size.
+func (m *mending) openOtherAges(ctx context.Context) (others []state.Copy) {
+	for _, stored := range m.pool.States() {
+		if at := m.pool.stretch(stored.Size, stored.Size); at != nil && !slices.Contains(m.opened, stored) {
+			rows, err := m.open(ctx, stored, at.root, at, stored.Size)
+			if stored.Source.Note(err); err == nil {
+				others = append(others, state.OfOtherAge(rows, m.target.Start.End()))
+			}
 		}
 	}
 	return others

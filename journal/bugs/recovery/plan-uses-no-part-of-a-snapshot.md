@@ -1,0 +1,20 @@
+# A plan used a bucket's snapshot whole or not at all
+
+**Found by** a model's review of [the join of damaged states](plan-joins-no-damaged-states.md).
+
+**How it showed.** A range of the history was lost, and two snapshots each lacked another object. The base ended before the lost range, and the signers had to give both up.
+
+**Cause.** The join could read only stores, and only a complete download gives one.
+
+**Fix.** What is left of a snapshot is now a copy in [the common join](nodes-join-no-adjoining-pages.md) (`snapshot/damaged.go`). Each chunk of 64 KiB has a checksum, so a wrong bit costs one chunk.
+Chunks end anywhere in a row, so the reader finds its place again by the last key that another copy has given. It does without the list of ranges, if that is damaged.
+
+**Looked at too.** A damaged snapshot cannot be replayed to a later size, and nor can a disk whose replay meets its own bad rows. Yet two members' copies are mostly of different ages.
+If the join fails, the plan tries once more, and lets such copies stand in for the missing rows (`state/otherage.go`). It leaves out the rows that record a later position. That is right if the missing rows did not change in between, and the digest decides.
+
+**Tests.** `TestSnapshotsThatLackDifferentRangesPastALoss` was the expected failure. Its neighbours have wrong bits within one object, a damaged list, a damaged disk, and snapshots of different ages.
+
+**Cost.** A damaged snapshot is downloaded up to three times for each state that is tried. A plan now writes the base from the state that it has checked, and no longer reads the sources a second time.
+
+**What stays** (`plan-joins-no-rows-that-changed`). If each copy lacks a row that has changed between their ages, there is no size at which all rows are known. The newer copy's rows follow from the entries in between,
+but the rules cannot replay those without the older version of each row that they change. The signers are told. A row that lies across two bad chunks of different snapshots is lost too.
