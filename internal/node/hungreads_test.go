@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -60,11 +61,7 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 	w := newWard(t)
 	w.updateCold("first")
 	w.checkWhole()
-	// A node may stop before its last certificate is synced. Its next start then replays the row into memory, and the stop after that saves it.
-	w.must(w.Stop("n3"))
-	w.must(w.Start("n3"))
-	w.checkWhole()
-	w.must(w.Stop("n3"))
+	localnettest.StopStored(t, w.Network, "n3")
 	fs := &hungReads{FS: vfs.Default, released: make(chan struct{})}
 	var running sync.WaitGroup
 	t.Cleanup(func() {

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/effort"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -36,7 +37,7 @@ func TestANewWritesReceiptDoesNotWaitForTheReviewOfARepeat(t *testing.T) {
 		w.updateCold(strings.Repeat("r", i+1))
 	}
 	w.checkWhole()
-	w.must(w.Stop("n3"))
+	localnettest.StopStored(t, w.Network, "n3")
 	fs := &hungPacks{hungReads{FS: vfs.Default, released: make(chan struct{})}}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

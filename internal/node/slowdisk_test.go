@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -61,7 +62,7 @@ func TestAFollowerReadsForSeveralAppendsAtOnce(t *testing.T) {
 		update(i, 0)
 	}
 	w.checkWhole()
-	w.must(w.Stop("n3"))
+	localnettest.StopStored(t, w.Network, "n3")
 	w.write(1, 0)
 	fs := &slowReads{FS: vfs.Default}
 	ctx, stop := context.WithCancel(t.Context())

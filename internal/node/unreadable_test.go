@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
@@ -17,7 +18,7 @@ import (
 func TestANodeMendsWhatItsDiskCannotRead(t *testing.T) {
 	w := newWard(t)
 	w.archive()
-	w.must(w.Stop("n3"))
+	localnettest.StopStored(t, w.Network, "n3")
 	for _, pattern := range []string{"state/store/*.table", "state/store/manifest", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*.pack", "ledger-id"} {
 		t.Log("losing the first page of", pattern)
 		fs := &disktest.BadPages{FS: vfs.Default}

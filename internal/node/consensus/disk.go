@@ -44,9 +44,20 @@ func (c *Core) sendAfterSync(to string, m *Message) {
 func (c *Core) flush() {
 	d := &c.disk
 	wanted := d.dirty || d.certificateWaits && c.clock.due(d.certificateDueAt)
-	if !wanted || len(d.pending) == maxPendingSyncs {
-		return
+	if wanted && len(d.pending) < maxPendingSyncs {
+		c.startSync()
 	}
+}
+
+// SyncRest starts the sync of all that still waits for one. It is for an owner that is stopping, and calls Ready no more.
+func (c *Core) SyncRest() {
+	if c.disk.dirty || c.disk.certificateWaits {
+		c.startSync()
+	}
+}
+
+func (c *Core) startSync() {
+	d := &c.disk
 	// Only a confirmed node stamps. Otherwise a wiped node that has half caught up would pass for
 	// whole at its next start.
 	stamped := c.standing.confirmed

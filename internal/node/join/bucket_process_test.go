@@ -37,7 +37,7 @@ func startWithBuckets(t *testing.T, buckets ...bucket.Settings) *cluster {
 	c.write(fullPacks<<smallPackHeight + 40)
 	c.write(1)
 	c.checkAllHold()
-	c.stopPackedUntil(fullPacks << smallPackHeight)
+	c.stopStored(c.Nodes()...)
 	for i, name := range c.Nodes() {
 		c.setBucket(name, &nodedir.Bucket{Settings: buckets[i], KeepBytes: 1})
 	}
@@ -168,7 +168,7 @@ func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
 		c.write(600)
 	}
 	const first, end = 1 << smallPackHeight, 12 << smallPackHeight
-	c.stopPacked("n2 to pack the period", func() bool { return packtest.PackedUntil(c.DataDir("n2"), first) >= end })
+	c.stopStored(c.Nodes()...)
 	for _, name := range c.Nodes() {
 		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "state")))
 	}
@@ -193,7 +193,7 @@ func TestStatesDamagedInTheSameRowsPastALossMendFromABucket(t *testing.T) {
 	c.acceptLossOf("value0")
 	c.storeSnapshot("n2", settings)
 	c.write(200)
-	c.must(c.Down())
+	c.stopStored(c.Nodes()...)
 	c.spoilLowestRows()
 	for _, name := range c.Nodes() { // Otherwise a peer may mend n2 first, from the snapshot in its own archive.
 		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "ledger", "archive", "rows")))

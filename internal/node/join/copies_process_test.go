@@ -26,17 +26,24 @@ import (
 // writeBulk makes the history long in bytes, and leaves the state small.
 func (c *cluster) writeBulk(count int) {
 	c.t.Helper()
+	c.writeLarge(count)
+	c.write(600)
+	c.write(1)
+}
+
+// writeLarge saves so many more versions of one record, each of the largest size.
+func (c *cluster) writeLarge(count int) {
+	c.t.Helper()
 	noise := rand.NewChaCha8([32]byte{}) // which no pack compresses
-	for i := range count {
+	for range count {
 		value := make([]byte, trade.MaxValueSize)
 		_, _ = noise.Read(value)
-		c.writes = append(c.writes, trade.PutRecord("bulk", uint64(i), value, false))
+		c.writes = append(c.writes, trade.PutRecord("bulk", c.largeWrites, value, false))
+		c.largeWrites++
 		saved, err := c.writer.Write(c.context(), c.writes[len(c.writes)-1])
 		c.must(err)
 		c.saved = append(c.saved, saved.Position)
 	}
-	c.write(600)
-	c.write(1)
 }
 
 // keepWriting saves writes until the result is called.
@@ -138,7 +145,7 @@ func (c *cluster) spoil(offset int64, names ...string) {
 func TestReplacingEveryDiskAsSoonAsAllAreReadyKeepsTheHistory(t *testing.T) {
 	c := startCluster(t, 3)
 	c.writeBulk(600)
-	c.must(c.Down())
+	c.stopStored(c.Nodes()...)
 	links := proxy.New(1)
 	t.Cleanup(links.Close)
 	for _, from := range c.Nodes() {
@@ -172,7 +179,7 @@ func TestReplacingEveryDiskAsSoonAsAllAreReadyKeepsTheHistory(t *testing.T) {
 func TestRetiredNodesAreSafeOnlyOnceTheNewSetHasReadItsHistoryBack(t *testing.T) {
 	c := startCluster(t, 5)
 	c.writeBulk(600)
-	c.must(c.Stop("n1", "n2"))
+	c.stopStored("n1", "n2")
 	c.spoil(36<<20, "n1", "n2")
 	c.must(c.Up(c.context()))
 	stop := c.keepWriting()
@@ -191,7 +198,8 @@ func TestARetiredNodeThatIsStartedAgainServesWhatItHolds(t *testing.T) {
 	c.write(3000)
 	c.replace(nil, "n4")
 	c.awaitSafe("n4")
-	c.must(c.Down())
+	c.stopStored("n1", "n2", "n3")
+	c.must(c.Stop("n4"))
 	c.spoil(100, "n1", "n2", "n3")
 	c.must(c.Up(c.context()))
 	c.awaitStatus(func(status *client.Status) bool {
@@ -211,7 +219,7 @@ func TestARetiredNodeThatCannotReplayIsCalledSafe(t *testing.T) {
 	c.write(3000)
 	c.replace(nil, "n4")
 	c.awaitSafe("n4")
-	c.must(c.Stop("n4"))
+	c.stopStored("n4")
 	c.spoil(100, "n4")
 	c.must(os.RemoveAll(filepath.Join(c.DataDir("n4"), "state")))
 	c.must(c.Start("n4"))
@@ -225,7 +233,7 @@ func TestAMendingVoterFindsTheNodesThatReplacedThoseItKnew(t *testing.T) {
 			c.write(3000)
 			c.write(1)
 			c.checkAllHold()
-			c.must(c.Stop("n3"))
+			c.stopStored("n3")
 			c.replace([]string{"n4", "n5"}, "n1", "n2")
 			c.awaitSafe("n1", "n2")
 			c.must(c.Down())

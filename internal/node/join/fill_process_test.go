@@ -12,7 +12,7 @@ func TestFillFindsDamageThatTheNodeHadNotMet(t *testing.T) {
 	c.write(1)
 	c.checkAllHold()
 	export := c.export()
-	c.stopPackedUntil(1)
+	c.stopStored(c.Nodes()...)
 	c.spoil(0, "n1")
 	c.run(0, "Filled in 32 entries", "node", "fill", c.NodeDir("n1"), "--from", export)
 

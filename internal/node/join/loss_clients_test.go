@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,26 +20,10 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// stopPacked leaves the network stopped, with what is wanted in packs. A stop packs only what a synced certificate covers, and a node
-// that no commit needs may lag, or commit before it has synced. It then packs the rest at a later stop.
-func (c *cluster) stopPacked(wanted string, packed func() bool) {
+// stopStored leaves nodes stopped, with all that was committed in their packs and tables.
+func (c *cluster) stopStored(names ...string) {
 	c.t.Helper()
-	c.must(c.Down())
-	c.eventually(wanted, func() bool {
-		if !packed() {
-			c.must(c.Up(c.context()))
-			c.write(1)
-			c.must(c.Down())
-		}
-		return packed()
-	})
-}
-
-func (c *cluster) stopPackedUntil(end uint64) {
-	c.t.Helper()
-	c.stopPacked(fmt.Sprint("every node to pack up to ", end), func() bool {
-		return !slices.ContainsFunc(c.Nodes(), func(name string) bool { return packtest.PackedUntil(c.DataDir(name), 0) < end })
-	})
+	localnettest.StopStored(c.t, c.Network, names...)
 }
 
 // acceptLossOf damages the bundle that holds a text on every node, and has the members accept its loss.
@@ -49,12 +32,7 @@ func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.write(600)
 	c.write(1)
 	c.checkAllHold()
-	c.stopPacked("every node to pack "+text, func() bool {
-		return !slices.ContainsFunc(c.Nodes(), func(name string) bool {
-			_, err := packtest.Find(c.DataDir(name), text)
-			return err != nil
-		})
-	})
+	c.stopStored(c.Nodes()...)
 	for _, name := range c.Nodes() {
 		offset, err := packtest.Find(c.DataDir(name), text)
 		c.must(err)

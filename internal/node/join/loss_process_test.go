@@ -56,7 +56,7 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 			c.write(1)
 			c.checkAllHold()
 			export := c.export()
-			c.stopPackedUntil(1)
+			c.stopStored(c.Nodes()...)
 			for _, name := range c.Nodes() {
 				c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "ledger", "archive")))
 			}
@@ -138,7 +138,7 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	c.write(1)
 	c.checkAllHold()
 	export := c.export()
-	c.stopPackedUntil(1)
+	c.stopStored(c.Nodes()...)
 	var offsets []int64
 	size := int64(len(packtest.Joined(c.DataDir("n1"))))
 	for offset := size / 2; offset < size*5/8; offset += 200 { // The records of the three may lie a little apart.

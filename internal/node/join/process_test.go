@@ -53,6 +53,8 @@ type cluster struct {
 	writer *client.Client
 	writes []entry.Write
 	saved  []uint64 // the position of each write
+
+	largeWrites uint64
 }
 
 func startCluster(t *testing.T, nodes int) *cluster {
@@ -175,7 +177,7 @@ func stoppedCluster(t *testing.T) *cluster {
 	c.write(3000)
 	c.write(1)
 	c.checkAllHold()
-	c.stopPackedUntil(1)
+	c.stopStored(c.Nodes()...)
 	return c
 }
 
@@ -217,7 +219,7 @@ func TestJoinOutlastsADeath(t *testing.T) {
 func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 	c := startCluster(t, 3)
 	c.write(3000)
-	c.write(1) // Its sync takes along the certificate of the others, which lets them into the archive.
+	c.write(1)
 	const inIndex = "copied into a new pack"
 	for _, kind := range []struct{ pattern, logged string }{
 		{packtest.Pattern, "the history is whole"},
@@ -231,7 +233,8 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 	} {
 		name := c.followers()[0]
 		c.checkHolds(name)
-		c.must(errors.Join(c.Stop(name), os.Remove(c.LogPath(name))))
+		c.stopStored(name)
+		c.must(os.Remove(c.LogPath(name)))
 		paths, _ := filepath.Glob(filepath.Join(c.DataDir(name), kind.pattern))
 		if len(paths) == 0 {
 			t.Fatalf("there is no %s", kind.pattern)

@@ -37,18 +37,20 @@ func loseFirstEntries(t *testing.T) *cluster {
 		c.must(err)
 		return string(content)
 	}
-	first := map[string]string{}
-	for _, name := range c.Nodes() {
-		first[name] = base(name)
+	// A node that still has the first bundle in its window would mend the others. It drops that bundle when it opens another,
+	// if it has saved a base past it. A base shows in its file before it is saved, so only the next one proves that.
+	for range 2 {
+		old := map[string]string{}
+		for _, name := range c.Nodes() {
+			old[name] = base(name)
+		}
+		c.writeLarge(350)
+		c.eventually("a new base on every node", func() bool {
+			return !slices.ContainsFunc(c.Nodes(), func(name string) bool { return base(name) == old[name] })
+		})
 	}
-	c.writeBulk(700)
-	// A node that still has the first bundle in its window would mend the others. It drops that bundle when it
-	// opens another, if it has saved a base past it.
-	c.eventually("a new base on every node", func() bool {
-		return !slices.ContainsFunc(c.Nodes(), func(name string) bool { return base(name) == first[name] })
-	})
 	c.write(600)
-	c.write(600)
+	c.write(1)
 	for _, name := range c.Nodes() {
 		_, err := c.writer.Get(c.context(), client.Read{Node: name})
 		c.must(err)
@@ -56,8 +58,10 @@ func loseFirstEntries(t *testing.T) *cluster {
 	c.spoil(100, c.Nodes()...)
 	for _, name := range c.Nodes() {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		_, _ = c.writer.Entries(ctx, client.Query{Node: name, Limit: 1}) // A reader meets the damage sooner than the scrub.
-		cancel()
+		_, err := c.writer.Entries(ctx, client.Query{Node: name, Limit: 1}) // A reader meets the damage sooner than the scrub.
+		if cancel(); err == nil {
+			t.Fatalf("%s gives the first entry, so some node still had it in memory", name)
+		}
 	}
 	c.pass(governance.Action{Lost: c.awaitLoss()})
 	c.awaitReady(c.Nodes()...)
@@ -111,9 +115,9 @@ func TestOneSoundStateRestoresTheOthersWithNoCommit(t *testing.T) {
 func TestStatesDamagedInDifferentPagesMendEachOther(t *testing.T) {
 	c := loseFirstEntries(t)
 	c.write(20_000)
-	c.must(c.Stop("n1"))
+	c.stopStored("n1")
 	c.write(50) // The states differ in size.
-	c.must(c.Down())
+	c.stopStored(c.Nodes()...)
 	for i, name := range c.Nodes() {
 		c.flipInState(name, "*.table", []float64{0.45, 0.1, 0.8}[i])
 		c.must(os.WriteFile(filepath.Join(c.DataDir(name), "state/damaged"), nil, 0o600)) // as the scrub would
@@ -135,8 +139,8 @@ func TestALaggingVoterAndOneWithAHoleMakeAMajority(t *testing.T) {
 	c.must(c.Stop("n3"))
 	c.write(3000)
 	c.write(1)
-	c.checkHolds("n1") // or its archive may not have the entry yet
-	c.must(c.Stop("n1", "n2"))
+	c.checkHolds("n1")
+	c.stopStored("n1", "n2")
 	c.spoil(20_000, "n1")
 	c.must(c.Start("n1", "n3"))
 	c.write(1)

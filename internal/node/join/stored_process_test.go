@@ -14,7 +14,7 @@ func TestStatesDamagedInTheSameRowsPastAnAcceptedLossMendWithNoBucket(t *testing
 		c.awaitLog(name, "a snapshot has been stored", 1)
 	}
 	c.write(200)
-	c.must(c.Down())
+	c.stopStored(c.Nodes()...)
 	c.spoilLowestRows()
 	c.must(c.Start(c.Nodes()...))
 	c.write(1)

@@ -19,6 +19,7 @@ type disk struct {
 	*Pipeline
 	unwritten, uncounted stage
 	due                  wake.Signal // unwritten has batches, and nobody holds it
+	counted              uint64      // the sequence of the last batch that has passed both stages
 }
 
 // stage is a queue that one goroutine holds at a time, and whose writer never waits. The replica bounds what it leaves unsynced.
@@ -67,11 +68,32 @@ func (d *disk) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		}
-		if err = d.write(); err == nil {
-			err = d.count()
-		}
+		err = d.sync()
 	}
 	return err
+}
+
+// finish syncs what is left once all else has stopped. The newest certificate usually is, since it waits for the next entries.
+// The archive and the state's store take only what a synced certificate covers, so the next start would have to replay the rest.
+func (d *disk) finish() error {
+	if d.unwritten.held || d.uncounted.held {
+		return nil // A sync has failed, and none is tried again.
+	}
+	if last := d.Replica.LastBatch(); last != nil {
+		d.unwritten.push(last)
+	}
+	if err := d.sync(); err != nil {
+		return err
+	}
+	d.Replica.Synced(d.Clock.Now(), d.counted)
+	return nil
+}
+
+func (d *disk) sync() error {
+	if err := d.write(); err != nil {
+		return err
+	}
+	return d.count()
 }
 
 func (d *disk) write() error {
@@ -96,6 +118,7 @@ func (d *disk) count() error {
 			return fmt.Errorf("the platform counter could not be advanced, so this node stops: %w", err)
 		}
 		sequence := batches[len(batches)-1].Sequence
+		d.counted = sequence
 		d.do(func(now replica.Now) { d.Replica.Synced(now, sequence) })
 		d.uncounted.release()
 	}

@@ -117,12 +117,14 @@ func (p *Pipeline) Run(ctx context.Context) error {
 		p.workers.Go(func() { p.early.run(p.stopped) })
 	}
 	p.wake()
+	asked := false
 	select {
 	case err := <-p.fatal:
 		fail(err)
 	case err := <-p.State.Failed():
 		fail(err)
 	case <-ctx.Done():
+		asked = true
 	}
 	p.turn.close()
 	close(p.stopped)
@@ -130,7 +132,10 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return nil
+	if !asked || len(p.fatal) > 0 { // It has failed just as it was asked to stop.
+		return nil
+	}
+	return p.disk.finish()
 }
 
 func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {

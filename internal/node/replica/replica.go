@@ -168,6 +168,12 @@ func (r *Replica) Ready(now Now) Effects {
 	return effects
 }
 
+// LastBatch returns the changes that no Ready has handed out, or nil. No Ready may follow it.
+func (r *Replica) LastBatch() *ledger.Batch {
+	r.SyncRest()
+	return r.log.cut
+}
+
 // Load reads what a Fetch asks for. A follower that needs a remote pack takes a snapshot. Any goroutine may call it.
 func Load(l *ledger.Ledger, f Fetch) Loaded {
 	l = l.OnDisk()

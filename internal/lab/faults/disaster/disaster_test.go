@@ -74,7 +74,7 @@ func (r *rig) packsIn(dir string) []pack.Object {
 
 func onlyPacksAreLeft(t *testing.T, store func(r *rig, packs string) (source string)) {
 	r, packs := newRig(t, 4), filepath.Join(t.TempDir(), "packs")
-	r.must(r.Stop("n4")) // which puts its last entries into a pack
+	r.pack("n4")
 	r.must(os.Rename(filepath.Join(r.DataDir("n4"), "ledger", "archive"), packs))
 	r.destroy(r.Nodes()...)
 	var end uint64
@@ -289,10 +289,11 @@ func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
 func TestTheSurvivorLacksTheOldHistory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
-	r.must(errors.Join(r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4"))) // so that it has several packs
+	r.pack("n4") // so that it has several packs
+	r.must(errors.Join(r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4")))
 	r.awaitWrites(300)
 	dir, _ := r.export(asItIs)
-	r.must(r.Stop("n4"))
+	r.pack("n4")
 	r.destroy("n1", "n2", "n3")
 	packs, _ := filepath.Glob(filepath.Join(r.DataDir("n4"), "ledger", "archive", "*"+pack.Suffix))
 	r.must(os.Remove(packs[0]))

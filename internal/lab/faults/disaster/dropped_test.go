@@ -29,15 +29,7 @@ func (r *rig) offload(node string) string {
 }
 
 // pack stops a node once it has committed all that is saved so far. That puts those entries into a pack.
-func (r *rig) pack(node string) {
-	saved := r.saved()
-	_, err := r.Await(r.ctx, func(s *client.Status) bool {
-		return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool {
-			return n.Name == node && n.Up && n.Commit > saved[len(saved)-1].Position
-		})
-	})
-	r.must(errors.Join(err, r.Stop(node)))
-}
+func (r *rig) pack(node string) { localnettest.StopStored(r.t, r.Network, node) }
 
 // A pack seldom ends with a root entry, and the disk begins only where the pack ends.
 func TestADiskAndItsDroppedPacksAreTheWholeHistory(t *testing.T) {

@@ -36,7 +36,7 @@ func TestAMendingNodeKeepsTheCertificatesOfLaterSets(t *testing.T) {
 			r.check(<-results)
 		}
 	}
-	r.check(r.Stop("n1"))
+	localnettest.StopStored(t, r.Network, "n1")
 	dir := filepath.Join(r.DataDir("n1"), "ledger")
 	lost, err := filepath.Glob(filepath.Join(dir, "archive", "*.pack"))
 	r.check(err, os.Remove(lost[0]), os.RemoveAll(filepath.Join(r.DataDir("n1"), "state")), os.Remove(filepath.Join(r.NodeDir("n1"), "directory.json")))
