@@ -14,4 +14,4 @@ My first cure, to wait for the packs, hung for that reason: a node packs only wh
 
 **Where else.** `TestOldHistoryLivesInRealBuckets` took 0 or 6 bytes as written, after one failure. It now waits for the node to claim its bucket, and demands the 6.
 
-I missed `startWithBuckets`, and CI later failed there: two nodes had stopped before their last certificates were synced. Each replayed 1,141 entries at its next start, and so lacked its last full packs. That set-up now stops the network in the same way, and so do four others that need a first pack. No second reader has checked that.
+I missed `startWithBuckets`, and CI later failed there: two nodes had stopped before their last certificates were synced. Each replayed 1,141 entries at its next start, and so lacked its last full packs. [A clean stop now syncs them](../storage/clean-stop-leaves-last-certificate.md), so these tests stop the network only once.

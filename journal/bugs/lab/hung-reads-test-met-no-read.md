@@ -5,10 +5,9 @@
 **How it showed.** `TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy` failed once. The write was saved at once, the node kept the lead, and
 it was ready.
 
-**Cause.** Not shown. The write needed no read that hung, so the node probably had the row in its memory. 222 more runs on crowded cores did
-not repeat it.
+**Cause.** The node had [stopped before its last certificate was synced](../storage/clean-stop-leaves-last-certificate.md), so its next start replayed the row into memory. 222 more runs on crowded cores did
+not repeat it. A build in which certificates wait 20 s for their sync failed at the first try.
 
-**Fix.** At first the test tried up to three networks. Its set-up has since gained a restart, because a node that stops before its last certificate is synced replays the row into memory.
-The retries are gone, and a write that meets no read fails the test. It passed 12 runs of 12 on crowded cores. The supposed cause has not been forced.
+**Fix.** A clean stop now syncs that certificate. The test had tried up to three networks, and later restarted the node twice. It now does neither, and a write that meets no read fails it.
 
 **Cost.** None.
