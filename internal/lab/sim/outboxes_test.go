@@ -5,8 +5,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // senders are the members' clients in a run with outboxes.
@@ -19,8 +22,7 @@ type senders struct {
 // down at once. When the faults are over, an outage leaves a backlog that takes seconds to drain.
 func runWithOutboxes(seed uint64, trace io.Writer) Result { return playOutboxes(seed, trace, 0) }
 
-// playOutboxes has the leader say "busy" past so many uncommitted bytes, if that is not 0. The log's room then
-// bounds a drain, and not the processors, so none is timed.
+// playOutboxes has the leader say "busy" past so many uncommitted bytes, if that is not 0.
 func playOutboxes(seed uint64, trace io.Writer, uncommittedBytes uint64) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &senders{world: newWorld(drawWeather(seed, random), random, trace)}
@@ -72,7 +74,7 @@ func (s *senders) demand() {
 	up := s.where(func(m *machine) bool { return m.process != nil })
 	if _, ok := s.pickCore(up); ok && s.counts["progress demanded"] > 0 {
 		s.await("live-outbox", s.drained)
-		if s.weather.limits.UncommittedBytes == 0 && s.chance(0.3) {
+		if s.chance(0.3) {
 			s.demandDrain(up)
 		}
 	}
@@ -105,7 +107,10 @@ func (s *senders) demandDrain(up set) {
 		s.runFor(100 * ms)
 	}
 	if limit := promisedWait + backlog*s.costs.judging*3/2; !s.runUntil(max(back+limit-s.now, promisedWait), s.drained) {
-		fail("live-outbox", "a backlog has taken over %v", limit)
+		if s.weather.limits.UncommittedBytes == 0 || !s.runUntil(back+slowestDrain-s.now, s.drained) {
+			fail("live-outbox", "a backlog has taken over %v", s.now-back)
+		}
+		s.count(slowDrains)
 	}
 	for _, one := range s.list {
 		for _, write := range one.writes {
@@ -116,8 +121,17 @@ func (s *senders) demandDrain(up set) {
 	}
 }
 
+// slowDrains counts the backlogs that a full log has held up past their limit. The slowest of 450 seeds takes 13.7 s.
+const slowDrains, slowestDrain = "slow drains", 20 * time.Second
+
 func TestOutboxesBesideAFullLog(t *testing.T) {
-	playFewSeeds(t, func(seed uint64, trace io.Writer) Result { return playOutboxes(seed, trace, 2000) })
+	var slow atomic.Int64
+	playSeeds(t, func(seed uint64, trace io.Writer) Result {
+		result := playOutboxes(seed, trace, 2000)
+		slow.Add(int64(result.Counts[slowDrains]))
+		return result
+	}, "drains")
+	known.Bug(t, "peak-backlog", func() error { return known.Excess("the number of slow drains", slow.Load(), 0, int64(*seeds/10+1)) })
 }
 
 func TestWithOutboxes(t *testing.T) {

@@ -47,7 +47,11 @@ type ruling struct {
 // log that the batch has left, or 0 if it was turned away.
 func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, from string, f *Forward, requests []*state.Request) (size uint64) {
 	r := ruling{Verdict: Verdict{ID: f.ID, Time: core.Time(now)}, from: from}
-	if err := core.Takes(); err != nil {
+	takes := core.Takes
+	if f.Old {
+		takes = core.TakesOld
+	}
+	if err := takes(); err != nil {
 		if r.Fate = NoLeader; errors.Is(err, replica.ErrBusy) {
 			r.Fate = Busy
 		}
