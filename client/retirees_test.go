@@ -13,6 +13,8 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/faults/proxy"
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/trade"
 )
 
 func (r *rig) retire(node string) {
@@ -106,4 +108,18 @@ func TestAClientWhoseGuideHasRetiredFindsItsDirectWay(t *testing.T) {
 	if _, err := walled.Get(within(t, 30*time.Second), client.Read{}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAClientThatReachesOnlyARetiredNodeIsServed(t *testing.T) {
+	effort.Long(t)
+	r := startRigOf(t, 4)
+	r.retire(r.lagging)
+	walled := r.openAs(r.profile("insurer1"), client.Options{Ephemeral: true, Dial: only(r.lagging)})
+	known.Bug(t, "retired-node-is-no-guide", func() error {
+		_, err := walled.Write(within(t, 3*time.Second), trade.AppendRecord("walled", "first", nil, false))
+		if result := client.ResultOf(err); result == client.NotNow || result == client.Unknown {
+			return known.Symptom("the write ends with: %v", err)
+		}
+		return err
+	})
 }
