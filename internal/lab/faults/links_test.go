@@ -5,10 +5,12 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/faults/load"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/regions"
 )
 
@@ -36,10 +38,20 @@ func TestFullLinks(t *testing.T) {
 			if t.Log(report); err != nil || len(report.Violations) > 0 || report.Faults["too-narrow"] == 0 {
 				t.Fatalf("the run failed, or did nothing (error: %v)", err)
 			}
-			// A region that no commit needs may trail, and its nodes then say this too.
-			for _, leader := range report.Leaders {
-				if log, err := os.ReadFile(filepath.Join(config.Dir, "net", "nodes", leader, "log")); err != nil || bytes.Contains(log, []byte("an entry has waited")) {
-					t.Errorf("a write that %s had taken waited for seconds (error: %v)", leader, err)
+			logs, err := filepath.Glob(filepath.Join(config.Dir, "net", "nodes", "*", "log"))
+			if len(logs) < config.Voters {
+				t.Fatalf("there are only %d logs (error: %v)", len(logs), err)
+			}
+			for _, path := range logs {
+				name := filepath.Base(filepath.Dir(path))
+				switch log, err := os.ReadFile(path); {
+				case err != nil:
+					t.Error(err)
+				case !bytes.Contains(log, []byte("an entry has waited")):
+				case slices.Contains(report.Leaders, name):
+					t.Errorf("a write that %s had taken waited for seconds", name)
+				default:
+					known.Bug(t, "too-narrow-stall", func() error { return known.Symptom("an entry has waited for seconds at %s", name) })
 				}
 			}
 		})

@@ -20,7 +20,10 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-var duration = flag.Duration("floods", 0, "how long to flood with each input; 0 skips the floods")
+var (
+	duration = flag.Duration("floods", 0, "how long to flood with each input; 0 skips the floods")
+	untimed  = flag.Bool("floods.untimed", false, "excuse waits and elections, but no failed call, crash or excess of memory")
+)
 
 const (
 	longestWait = 2 * time.Second
@@ -169,7 +172,7 @@ func (s *stage) beside(t *testing.T, flood func(context.Context) string) {
 	var longest time.Duration
 	timed := func(what string, do func() error) {
 		began := time.Now()
-		if err := do(); err != nil || time.Since(began) > longestWait {
+		if err := do(); err != nil || time.Since(began) > longestWait && !*untimed {
 			t.Errorf("another member's %s took %v: %v", what, time.Since(began), err)
 		}
 		longest = max(longest, time.Since(began))
@@ -188,7 +191,7 @@ func (s *stage) beside(t *testing.T, flood func(context.Context) string) {
 		})
 	}
 	answers, memory := <-outcome, 0
-	if now := must(c.Status(t.Context())).Term; now != term {
+	if now := must(c.Status(t.Context())).Term; now != term && !*untimed {
 		t.Errorf("the term went from %d to %d", term, now)
 	}
 	for _, node := range s.Nodes() {

@@ -14,7 +14,10 @@ import (
 	"testing"
 )
 
-var plant = flag.Bool("planted", false, "build each planted bug, and see that it is caught; takes minutes")
+var (
+	plant      = flag.Bool("planted", false, "build each planted bug, and see that it is caught; takes minutes")
+	plantQuick = flag.Bool("planted.quick", false, "do so only for the bugs of quickCatchers")
+)
 
 // edit replaces one piece of a source file, named from the repository's root.
 type edit struct{ file, old, planted string }
@@ -240,6 +243,10 @@ var plantedBugs = []plantedBug{
 	{"resend-by-region", []edit{
 		inCore("route.go", "(relay *progress) {\n\tfor _, q := range r.followers {", "(relay *progress) {\n\tfor _, q := range relay.region {"),
 	}},
+	// The leader's neighbours get a copy each, though all of them answer late.
+	{"late-neighbours-unshared", []edit{
+		inCore("relaychoice.go", "len(r.home) > 1 &&", "false &&"),
+	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{
 		inCore("reads.go", "m.Nonce != c.config.Nonce || ", ""),
@@ -328,6 +335,9 @@ var trustBugs = []plantedBug{
 	}},
 }
 
+var settledByLaterTerm = inIntake("desk.go", "if status.Certificate.Size == at.Size {",
+	"if status.CommitTerm >= at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {")
+
 // nodeBugs lie outside the simulator, so the tests on real nodes must catch them.
 var nodeBugs = []plantedBug{
 	{"scan-no-barrier", []edit{
@@ -346,14 +356,16 @@ var nodeBugs = []plantedBug{
 	{"synced-before-counter", []edit{
 		{"internal/node/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
 	}},
+	// The review of refusals would hide this one, so that goes too.
+	{"settled-by-later-term-unreviewed", []edit{
+		settledByLaterTerm,
+		{"internal/node/server/review.go", "e := b.Review(a.own, request, index, claim)", "e := claim"},
+	}},
 }
 
 // packageBugs are caught by the tests of the package that holds them.
 var packageBugs = []plantedBug{
-	// On real nodes, the review of refusals hides this one.
-	{"settled-by-later-term", []edit{
-		{"internal/node/intake/desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm >= at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"},
-	}},
+	{"settled-by-later-term", []edit{settledByLaterTerm}},
 	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if mayBeSaved {", "} else if false {"}}},
 	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: protocol.RuleNoHistory`, `protocol.Refused, Rule: protocol.RuleNoHistory`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
@@ -429,8 +441,13 @@ func expectCaught(t *testing.T, bugs []plantedBug, runs ...[]string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			index := overlay(t, bug.edits)
-			if !*plant {
+			runs, catcher := runs, quickCatchers[bug.name]
+			if !*plant && (!*plantQuick || catcher == "") {
 				return
+			}
+			if catcher != "" {
+				t.Parallel()
+				runs = append([][]string{{"-short", "-run", "^" + catcher + "$", "."}}, runs...)
 			}
 			var output []byte
 			for i := 0; i < len(runs) && !failedTest.Match(output); i++ {

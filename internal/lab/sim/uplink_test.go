@@ -15,16 +15,8 @@ func TestLeadersNeighboursShareOneCopy(t *testing.T) {
 	steadyRelay(t, func(s *stage) {
 		s.load(2 * ms)
 		s.runFor(500 * ms) // until the surge is noticed
-		sent, before := 0, s.node(1).status.Sealed
-		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
-		s.runFor(time.Second)
-		copies := float64(sent) / float64(s.node(1).status.Size-before)
-		s.expect(copies <= 1 && s.node(3).status.Size > before, "the leader sent its neighbours %.2f copies", copies)
-
-		lag := s.longestLag(3)
-		s.kill(2)
-		s.runFor(time.Second)
-		s.expect(lag() <= 100*ms, "n3 waited %v when its relay died", lag())
+		s.expectOneCopyFrom(s.node(1).status.Sealed)
+		s.expectN3OutlivesItsRelay()
 	}, surgesEasily)
 }
 
@@ -35,13 +27,47 @@ func TestLeadersNeighboursShareOneCopyLongAfterACrowdedLink(t *testing.T) {
 		s.runFor(time.Second)
 		s.narrowTo(wide, farNodes...)
 		s.runFor(10 * time.Second)
-		sent, before := 0, s.node(1).status.Size
-		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
-		s.load(2 * ms)
-		s.runFor(time.Second)
-		copies := float64(sent) / float64(s.node(1).status.Size-before)
-		s.expect(copies <= 1 && s.node(3).status.Size > before, "the leader sent its neighbours %.2f copies", copies)
+		s.expectOneCopyFromTheFirstWrite()
+		s.expectN3OutlivesItsRelay()
 	})
+}
+
+// No link says that it is crowded, and there is no surge.
+func TestLeadersNeighboursShareOneCopyLongAfterAllAnsweredLate(t *testing.T) {
+	effort.Medium(t)
+	steadyRelay(t, func(s *stage) {
+		for range 20 {
+			queued := s.block(sentBy(1), sentTo(2, 3))
+			s.write(1)
+			s.runFor(120 * ms)
+			s.release(queued)
+			s.runFor(5 * ms)
+		}
+		s.runFor(10 * time.Second)
+		s.expectOneCopyFromTheFirstWrite()
+		s.expectN3OutlivesItsRelay()
+	})
+}
+
+func (s *stage) expectOneCopyFromTheFirstWrite() {
+	before := s.node(1).status.Size
+	s.load(2 * ms)
+	s.expectOneCopyFrom(before)
+}
+
+func (s *stage) expectOneCopyFrom(position uint64) {
+	sent := 0
+	s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
+	s.runFor(time.Second)
+	copies := float64(sent) / float64(s.node(1).status.Size-position)
+	s.expect(copies <= 1 && s.node(3).status.Size > position, "the leader sent its neighbours %.2f copies", copies)
+}
+
+func (s *stage) expectN3OutlivesItsRelay() {
+	lag := s.longestLag(3)
+	s.kill(2)
+	s.runFor(time.Second)
+	s.expect(lag() <= 100*ms, "n3 waited %v when its relay died", lag())
 }
 
 func TestNewLeaderOpensAFarWindowAsItsLinkWarms(t *testing.T) {

@@ -30,4 +30,4 @@ The backlog then needs 0.5 s more, for connections to a far node. To leave soone
 | as kept | 1.78, 1.75, 1.77 |
 
 **Test.** `TestAfterAnOutageAClientLeavesANearNodeThatHasNoRoomForNewWrites` plays the case on fake nodes with exact time.
-The script `internal/lab/known/testdata/slow-near-node-after-outage/check` plays it on real ones. Its margin is thin: at a load average of 76 it gave 2.01 s.
+`scripts/long-checks near-node` plays it on real ones. Its margin is thin: at a load average of 76 it gave 2.01 s.
