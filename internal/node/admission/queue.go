@@ -11,15 +11,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/budget"
 )
 
 // Amounts are weights: about the number of writes, and more for large ones.
 const (
 	// Past these a line's batches are turned away. The nodes' windows keep lines far shorter.
 	maxWaiting     = 64 << 10
-	maxWaitingTime = time.Second
+	maxWaitingTime = budget.Queue
 	// A batch waits less for room on the links, since it has a slow way before it.
-	maxNarrowTime = 400 * time.Millisecond
+	maxNarrowTime = budget.NarrowQueue
 	// A member gets no more new writes while this much of them is taken and not yet applied. That is a few
 	// milliseconds of work, and enough to prepare some batches while others are applied.
 	maxUnapplied = 512

@@ -5,17 +5,17 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
 
 const (
-	// batchTimeout is how long a batch waits for a leader to take it. A copy waits this long, plus two round trips, for its verdict.
-	// A leader turns away what has waited there for half of this, so a later verdict has been lost.
-	batchTimeout = 2 * time.Second
+	// batchTimeout is how long a batch waits for a leader to take it. Its client looks for a better node meanwhile.
+	batchTimeout = budget.Bound
 	// crowdedTimeout is the wait for a leader to take a batch while the leader or the link to it is full, so that a batch that does get in is saved in time.
-	crowdedTimeout = 600 * time.Millisecond
+	crowdedTimeout = budget.FullLeader
 	// retryAfter spaces the copies of a batch that the leader turns away.
 	retryAfter = 5 * time.Millisecond
 	// sweepInterval spaces the looks at every line's deadlines while batches leave as they come.
@@ -347,7 +347,7 @@ func (d *Desk) holds(at Point, status *replica.Status) bool {
 
 // expire gives up a line's copies that have had no verdict, and its batches that no leader has taken.
 func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room int) {
-	for !l.flying.empty() && now-l.flying.first().batch.since > batchTimeout+2*status.ChosenTrip {
+	for !l.flying.empty() && now-l.flying.first().batch.since > budget.Verdict(status.ChosenTrip) {
 		d.giveUpCopy(now, l.flying.first().batch)
 	}
 	for !l.waiting.empty() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -26,7 +27,7 @@ const (
 	lateOldVerdict = 250 * time.Millisecond
 
 	// A batch is turned away at once if it would have to wait longer than this to leave.
-	maxWaitingTime = 300 * time.Millisecond
+	maxWaitingTime = budget.Line
 	// maxHeld is for all lines together. Each may hold as much as is still free, so a few cannot take it all.
 	// A line of old writes may hold half of that.
 	maxHeld = 192 << 10

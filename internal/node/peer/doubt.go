@@ -3,14 +3,17 @@ package peer
 import (
 	"context"
 	"time"
+
+	"tidewater.example/tidewater/internal/budget"
 )
 
 // A firewall that restarts drops the open connections without a word, and lets new ones through at once. So a link that
 // falls silent is doubted long before it is dropped, and another is dialled beside it. That one takes over only if the
 // first is still silent when the other side has answered. A pause or a short loss thus costs no link its warm strands.
+// The same goes for a link with a lane that stands still. A handshake that passes meanwhile shows that the path is not to blame.
 
 // doubtTicks of silence are more than a ping's turn. A link with strands has reports too, and needs one less.
-const doubtTicks = pingTicks + 1
+const doubtTicks = int(budget.QuietLink / tick)
 
 // doubt is guarded by the mesh's lock.
 type doubt struct {
@@ -46,8 +49,21 @@ func (l *link) weighDoubt() {
 	}
 	// The successor of a young link would pass for a dial that had crossed it. That of one which never worked would fare no better.
 	established := own > 0 && time.Since(l.began) > crossingTime
-	d.raised = established && (d.quiet >= limit || d.raised && d.quiet > 1)
+	d.raised = established && (d.quiet >= limit || d.raised && d.quiet > 1 || l.stuck())
 	d.own, d.woven = own, woven
+}
+
+func (l *link) stuckTicks() int { return int(budget.StuckLane(l.distance.roundTrip()) / tick) }
+
+// stuck tells whether a lane has stood still for stuckTicks in which the other side was heard, and still does. A side that
+// was paused has yet to read what was sent to it.
+func (l *link) stuck() bool {
+	for lane, s := range l.lanes {
+		if arrived, _ := l.braid.Progress(lane); s.heardTicks >= l.stuckTicks() && arrived == s.arrived {
+			return true
+		}
+	}
+	return false
 }
 
 // wantsLink tells whether a node is to be dialled. It needs the mesh's lock.
@@ -67,5 +83,5 @@ func (m *Mesh) awaitVerdict(ctx context.Context, name string) {
 
 func (l *link) stirs() bool {
 	own, woven := l.signs()
-	return l.doubt.raised && (l.doubt.stirred || own != l.doubt.own || woven != l.doubt.woven)
+	return l.doubt.raised && !l.stuck() && (l.doubt.stirred || own != l.doubt.own || woven != l.doubt.woven)
 }

@@ -60,3 +60,27 @@ func TestALinkThatSpeaksAgainInTimeIsKept(t *testing.T) {
 	}
 	s.dials.Wait()
 }
+
+func TestALinkWhoseLaneStandsStillIsReplacedInTime(t *testing.T) {
+	s := newSilenced(t)
+	conn, _ := net.Pipe()
+	theirs := newLink(t.Context(), conn, greeting{})
+	near, far := net.Pipe()
+	for l, strand := range map[*link]net.Conn{s.old: deafStrand{near}, theirs: far} {
+		go func() { _ = l.braid.Run(longTrip) }()
+		go l.braid.Carry(strand)
+	}
+	s.old.braid.Send(int(Replicate), func(b []byte) []byte { return append(b, "an entry"...) })
+	eventually(t, "a stuck lane", func() bool { return s.old.braid.Room(int(Replicate)) == 0 })
+	for ticks := range 1 + s.old.stuckTicks() { // the first ends the silence
+		s.old.frames.Add(1)
+		s.old.silence.Store(0)
+		if s.watchLinks(false); s.old.doubt.raised != (ticks == s.old.stuckTicks()) {
+			t.Fatalf("doubted after %d ticks: %t", ticks, s.old.doubt.raised)
+		}
+	}
+	s.startDials(t.Context(), &s.dials)
+	if s.heard.await(t, "n2 up"); s.linkTo("n2") == s.old {
+		t.Error("the second link has not taken over")
+	}
+}

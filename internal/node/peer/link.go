@@ -274,8 +274,9 @@ func (l *link) carry(conn net.Conn) {
 
 // A standstill counts the ticks for which none of what a lane has sent is known to have arrived.
 type standstill struct {
-	arrived uint64
-	ticks   int
+	arrived    uint64
+	ticks      int
+	heardTicks int // the last of those in a row in which the link was not silent
 }
 
 // stalled is called at each tick, and tells whether a lane has stood still for too long. Whatever the cause, and
@@ -290,9 +291,10 @@ func (l *link) stalled() (stalled bool) {
 		s := &l.lanes[lane]
 		if arrived, stuck := l.braid.Progress(lane); !stuck || arrived != s.arrived {
 			*s = standstill{arrived: arrived}
-		} else if s.ticks++; s.ticks >= patience {
-			stalled = true
+		} else if s.ticks, s.heardTicks = s.ticks+1, s.heardTicks+1; l.doubt.quiet >= pingTicks {
+			s.heardTicks = 0
 		}
+		stalled = stalled || s.ticks >= patience
 	}
 	return stalled
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/datagram"
@@ -22,11 +23,11 @@ import (
 )
 
 const (
-	tick = 100 * time.Millisecond
+	tick = budget.LinkTick
 	// A link that is silent for this many ticks is dropped and dialled again, since TCP could back off
 	// for many seconds after a partition. Counting ticks, not time, forgives this node's own pauses.
 	silentTicks = 12
-	// So is one with a lane that is stuck, and has made no progress for this many.
+	// So is one with a lane that is stuck, and has made no progress for this many. By then another has long been dialled beside it.
 	stalledTicks = 20
 	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
 	pingTicks    = 4
@@ -305,7 +306,7 @@ func (m *Mesh) add(l *link) {
 	if first {
 		m.Log.Info("link up", "peer", name)
 	} else if relieves {
-		m.Log.Info("link replaced, since it had fallen silent", "peer", name)
+		m.Log.Info("link replaced, since it had fallen silent or stood still", "peer", name)
 	}
 	if carries {
 		m.handler.LinkUp(name)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/hedge"
 	"tidewater.example/tidewater/sig"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// A dial that hangs gets company after this long, so that a lost packet costs no more than that.
-	redialAfter    = 300 * time.Millisecond
+	redialAfter    = budget.NodeDial
 	connectTimeout = 3 * time.Second
 	// handshakeTimeout only frees sockets, since a stalled dial has company long before. So it is generous:
 	// a handshake that is given up has cost its work for nothing.

@@ -1,6 +1,10 @@
 package braid
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/budget"
+)
 
 const (
 	// headerBytes is what TLS, TCP and IP add to a packet.
@@ -20,7 +24,7 @@ const (
 	// Packets on different strands may pass each other by this much.
 	disorderTime = 20 * time.Millisecond
 	// A block that is missing this long may have been on a strand that has been closed.
-	abandonTime = 1500 * time.Millisecond
+	abandonTime = budget.CrowdedResend
 )
 
 // A dealer is the carrier that deals packets out over the strands.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/budget"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// datagramHeaderBytes is what the seal, UDP and IP add.
 	datagramHeaderBytes = 51
 	// Datagrams are taken to pass for up to this long after one was last reported.
-	datagramPatience = 700 * time.Millisecond
+	datagramPatience = budget.Datagrams
 	// Until then they are probed for, less often the longer that has been in vain.
 	shortestProbePause = 100 * time.Millisecond
 	longestProbePause  = 5 * time.Second

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/transport/pace"
 )
 
@@ -17,7 +18,7 @@ const (
 	// usualLoss is the share of lost packets that parity allows for even on a path that has lost none.
 	usualLoss = 0.001
 	// A lane is stuck once a block has not been reported this long after its round trip.
-	stuckTime = 250 * time.Millisecond
+	stuckTime = budget.LateBlock
 	// Behind a backlog a block takes about this long to leave, however narrow the link.
 	blockTime = 100 * time.Millisecond
 	// A link is thrifty under thriftRate.
