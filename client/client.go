@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
@@ -86,7 +87,7 @@ type Options struct {
 func Dial(ctx context.Context, _, address string) (net.Conn, error) { return dial.Node(ctx, address) }
 
 // tick is the grain of every timeout that the client keeps for itself.
-const tick = 50 * time.Millisecond
+const tick = budget.ClientTick
 
 // Client is one member's or auditor's session with a ledger.
 type Client struct {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/hedge"
 	"tidewater.example/tidewater/sig"
@@ -15,7 +16,7 @@ import (
 
 // hedgeAfter is the longest that a handshake may hang, while something waits for it, before another starts beside it.
 // TCP itself would wait a second or more to repeat a lost packet.
-const hedgeAfter = 500 * time.Millisecond
+const hedgeAfter = budget.ClientDial
 
 // retake lets a client repeat a handshake that the other side has taken in and left unanswered. That may have been lost
 // beyond a proxy. But the node is more likely paused or busy, and would have to work through every client's repeats just

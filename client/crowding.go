@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -15,7 +16,7 @@ import (
 const crowdMemory = 3 * time.Second
 
 // longestCrowdWait is for how long it excuses a node that answers no write at all.
-const longestCrowdWait = 4 * time.Second
+const longestCrowdWait = budget.Crowd
 
 // crowded needs network.mu.
 func (n *node) crowded() bool { return n.client.elapsed() < n.crowdedUntil }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/detour"
 	"tidewater.example/tidewater/internal/transport/hedge"
@@ -21,10 +22,11 @@ import (
 
 const (
 	// strandedAfter lets a quick election pass without detours.
-	strandedAfter = 250 * time.Millisecond
+	strandedAfter = budget.Stranded
 	// A detour costs three handshakes, just when the nodes may be busy with an election. So only two open at first. If they do
-	// not serve after this long, all the others follow together. They follow this far apart if a guide is short of processor
+	// not serve after firstDetours, all the others follow together. They follow detourRest apart if a guide is starved of processor
 	// time, or if they have failed within detourMemory.
+	firstDetours = budget.FirstDetours
 	detourRest   = 250 * time.Millisecond
 	detourMemory = 10 * time.Second
 	// longestBusy limits the wait for a guide that was late only once, as after a pause.
@@ -47,7 +49,7 @@ type detours struct {
 type guiding struct {
 	knocks    int           // handshakes that it has yet to finish
 	busyUntil time.Duration // when a detour's other two handshakes should be over, if they are as late as the first
-	slow      bool          // its last handshake was over a tick late
+	slow      bool          // its last handshake was so late that those will outlast busyUntil
 }
 
 func (g guiding) busy(now time.Duration) bool { return g.knocks > 0 || now < g.busyUntil }
@@ -64,7 +66,7 @@ func (n *node) knock(ctx context.Context) (handshake, error) {
 	if n.guiding.knocks--; err == nil {
 		now := n.client.elapsed()
 		late := now - began - 2*n.roundTrip
-		n.guiding.busyUntil, n.guiding.slow = now+min(4*late, longestBusy), late > tick
+		n.guiding.busyUntil, n.guiding.slow = now+min(4*late, longestBusy), 4*late > longestBusy
 	}
 	return h, err
 }
@@ -209,7 +211,7 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 			return
 		}
 		if now > d.restUntil+longestBusy || d.allAt == 0 { // it is the first in a while
-			d.allAt = now + detourRest
+			d.allAt = now + firstDetours
 		}
 		opening++
 		n.triedDetour, d.restUntil = now, now+detourRest

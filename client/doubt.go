@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/budget"
 )
 
 // What kills one connection to a node, such as a firewall's restart, has most likely killed them all. So once one has left
@@ -13,7 +15,7 @@ import (
 // dropped. If the spare is answered first, it replaces them all.
 
 // doubtAfter, and a round trip, is how long a ping may be unanswered before that happens. For the spare it doubles with each strike.
-const doubtAfter = 2 * tick
+const doubtAfter = budget.Spare
 
 var errOutrun = errors.New("it was silent, while a new connection was answered")
 
@@ -70,7 +72,7 @@ func (n *node) checkDoubt(struck bool) (closed bool) {
 	switch lively := slices.ContainsFunc(links, (*link).lively); {
 	case lively && n.spare != nil:
 		n.dropSpare()
-	case !lively && n.spare == nil && slices.ContainsFunc(links, func(l *link) bool { return l.overdue(l.patience()) }):
+	case !lively && n.spare == nil && slices.ContainsFunc(links, (*link).needsSpare):
 		n.openSpare(false, n.openEitherWay)
 	}
 	outrun := n.spare != nil && n.spare.link != nil && n.spare.link.answered.Load()
@@ -113,6 +115,11 @@ func (l *link) awaited() bool {
 		}
 	}
 	return false
+}
+
+// needsSpare needs network.mu. Strikes do not put the spare off for long while a caller waits, since it takes over only if it is answered first.
+func (l *link) needsSpare() bool {
+	return l.overdue(l.patience()) || l.stillFor() >= budget.LongestSpare && l.awaited()
 }
 
 // overdue needs network.mu.

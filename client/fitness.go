@@ -3,14 +3,16 @@ package client
 import (
 	"cmp"
 	"time"
+
+	"tidewater.example/tidewater/internal/budget"
 )
 
 const (
 	// stallAfter, and a round trip, is how long a node may owe writes and answer none before the client looks elsewhere.
-	stallAfter = 300 * time.Millisecond
+	stallAfter = budget.Stall
 	// stallGrace is how much longer it has once another node has shown that the ledger works.
-	stallGrace    = 2 * tick
-	longestWarmUp = 1300 * time.Millisecond
+	stallGrace    = budget.Grace
+	longestWarmUp = budget.WarmUp
 	// avoidFor is how long a node that could not serve writes gets no new ones, unless the client regrets leaving it.
 	avoidFor = 2 * time.Second
 	stayFor  = 10 * time.Second // see staysWith
@@ -19,6 +21,7 @@ const (
 // fitness is what speaks against a node as the entry node. It is guarded by network.mu.
 type fitness struct {
 	behind  time.Duration // for how long others have known of a leader or a term that it does not
+	adrift  time.Duration // for how long it has known no leader
 	apart   time.Duration // for how long it has been silent while only distant nodes disagree with it
 	linked  bool          // it has known a leader since it came up
 	stalled time.Duration // for how long it has owed writes and answered none in good time
@@ -57,6 +60,9 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	entered, _ := w.latestTerms()
 	if n.behind += tick; !n.usable() || !w.lags(n) && n.outlook.Term == entered {
 		n.behind = 0
+	}
+	if n.adrift += tick; !n.usable() || n.led() {
+		n.adrift = 0
 	}
 	n.mute = len(links) > 0 && links[0].unanswered() > closeAfter+2*n.roundTrip
 	changed = w.lost(n) != was
@@ -121,7 +127,7 @@ func (w *network) warmsUp(n *node, now time.Duration) bool {
 	since := time.Duration(w.client.writer.resumedAt.Load())
 	patience := min(trips*w.path, longestWarmUp)
 	if n.silent <= stallAfter {
-		patience *= 3 // it is answering, however late, and has everyone's backlog to catch up on
+		patience = min(3*patience, budget.AnsweringWarmUp) // it is answering, however late, and has everyone's backlog to catch up on
 	}
 	return since > 0 && now-since < patience
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client/internal/verifier"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -17,7 +18,7 @@ import (
 // How long a link may be silent while it owes an answer. A live node answers a ping at once, so a slow
 // call never costs a connection or a resend, and a dead path costs about half a second.
 const (
-	pingAfter  = 150 * time.Millisecond // plus a round trip
+	pingAfter  = budget.Ping            // plus a round trip
 	closeAfter = 300 * time.Millisecond // from the ping, plus two round trips; doubled for each loss since the node last served a call
 	maxStrikes = 5
 )

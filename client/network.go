@@ -89,6 +89,11 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 		}
 		return
 	}
+	if !n.up && n.detoured() && outlook.Leader != "" { // The others have had all the time that the detour took to hear of that leader.
+		for _, other := range w.nodes {
+			other.behind = max(other.behind, other.adrift)
+		}
+	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
 	if n.linked = n.linked || n.led(); n.led() && outlook.Term > n.ledIn {
 		n.ledIn, n.stalled, n.silent, n.suspect = outlook.Term, 0, 0, 0 // it has yet to try this leader

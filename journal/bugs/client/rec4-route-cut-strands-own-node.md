@@ -17,13 +17,26 @@ since asking for all at once [has starved nodes before](../../decisions/detours.
 
 **Cost.** In an election of over half a second, such a client opens a detour to every node. It closes them 10 s later.
 
-**What is left.** The find's script still fails, on a machine that other work was loading. It has not been run on idle cores.
+## A trace of the real runs
 
-| form | cores idle | worst wait |
-|---|---|---|
-| as above | 16% | 3.11 s |
-| as above | 28% | 2.32 s |
-| the others follow after 50 ms (undone) | 16% | 2.36 s |
+The find's script still failed after that, with waits of 2.3 to 3.1 s. We guessed at a busy guide, and then logged each client's detours and choices.
 
-We think that a busy guide brings the old pace back. `TestSuchAClientIsInTimeWithABusyGuideToo` shows that with fake nodes, and is expected to fail. The real runs were not traced.
-We also tried asking for all at once where the nodes are far apart. But a client that reaches one node knows no distances, and so flooded a slow guide again.
+| cause | evidence | fix | the script's worst wait |
+|---|---|---|---|
+| | | none | 2.20 s; 11 writes were late |
+| The client's own node got time to hear of the leader, counted from when the client had. | The write left 270 to 370 ms after a detour had named the leader. | If the news comes with a new detour, the node's whole time without a leader counts. | 2.11 s; 3 were late |
+| The other detours waited 250 ms for the first two, although a far one takes 800 ms to open. A guide that was 50 ms late brought the old pace back. | One handshake in ten was that late. | They wait 100 ms. The old pace is kept for a guide that is over 250 ms late. | 1.80 s; none was late |
+
+The first cause is why an earlier trial of the second fix, with 50 ms, had shown no gain. Asking for all at once where the nodes are far apart had failed too, since a client that reaches one node knows no distances.
+
+**Tests.** `TestAWriteTakesTheFirstDetourThatKnowsALeaderAtOnce` failed on the old code. `TestSuchAClientIsInTimeWithABusyGuideToo` was the expected failure.
+
+**Cost.** Such a client now opens a detour to every node in an election of over 350 ms.
+
+## What is left
+
+A detour takes five round trips from the guide to its target, and the write two more. With 390 ms to notice the cut and 350 ms before all detours are asked for, that makes 2,010 ms at a round trip of 180 ms.
+A client that is itself a region away from its only node makes six of those trips to that node too, which gives 3,090 ms. The trace had one that waited 3.6 s before these fixes.
+Its round trips alone take 2,350 ms, so no timer can cure that. It needs detours that are open before the fault, which was not built.
+
+`TestTheChainsOfAClientThatDoNotFit` has both sums as expected failures.
