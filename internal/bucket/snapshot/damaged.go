@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -32,8 +34,8 @@ var errFarEnough = errors.New("no more rows are wanted")
 // does without the list of ranges. Calls are quick if their keys ascend.
 type Damaged struct {
 	objects int
-	read    func(object int) []byte // nil if it cannot be read
-	sound   map[int][][]byte        // the stretches of the objects that are in use
+	read    func(object int) [][]byte // its sound stretches
+	sound   map[int][][]byte          // the stretches of the objects that are in use
 
 	at     place  // of the last row that has lain below a call's range
 	atKey  []byte // that row's
@@ -42,52 +44,98 @@ type Damaged struct {
 
 type place struct{ object, stretch, offset int }
 
-// OpenDamaged lists a snapshot's objects. note is told of each one that cannot be read.
-func (s Stored) OpenDamaged(ctx context.Context, from bucket.Source, note func(error)) (*Damaged, error) {
-	listed, err := from.List(ctx, s.rowsFolder())
+// Located is a snapshot, and where it is.
+type Located struct {
+	Stored
+	From bucket.Source
+}
+
+// OpenDamaged lists a snapshot's objects. note is told of each one that cannot be read. Snapshots of one root entry mostly
+// have the very same bytes, so a bad chunk comes from any such among the others.
+func (s Located) OpenDamaged(ctx context.Context, others []Located, note func(error)) (*Damaged, error) {
+	sizes, err := s.objectSizes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ranges, err := s.ranges(ctx, from)
+	ranges, err := s.ranges(ctx, s.From)
 	note(err)
-	d, sizes := &Damaged{objects: max(len(ranges), 1), sound: map[int][][]byte{}}, map[int]int64{}
-	for _, o := range listed {
-		if i, err := strconv.Atoi(o.Name); err == nil && i < state.MaxRanges {
-			d.objects, sizes[i] = max(d.objects, i+1), min(o.Size, maxRangeBytes)
-		}
+	d := &Damaged{objects: max(len(ranges), 1), sound: map[int][][]byte{}}
+	for i := range sizes {
+		d.objects = max(d.objects, i+1)
 	}
-	d.read = func(i int) []byte {
-		data := make([]byte, sizes[i])
-		if len(data) == 0 {
-			return nil
-		} else if err := bucket.Insist(ctx, from, s.rowsKey(i), data, 0); err != nil {
-			note(fmt.Errorf("%s: %w", s.rowsKey(i), err))
-			return nil
-		}
-		return data
+	d.read = func(i int) [][]byte {
+		return soundStretches(s.object(ctx, i, sizes[i], note), sync.OnceValue(func() (twins [][]byte) {
+			for _, other := range others {
+				if other.Size != s.Size || other.Time != s.Time {
+					continue
+				}
+				theirs, err := other.objectSizes(ctx)
+				if note(err); theirs[i] != sizes[i] {
+					continue
+				} else if twin := other.object(ctx, i, sizes[i], note); twin != nil {
+					twins = append(twins, twin)
+				}
+			}
+			return twins
+		}))
 	}
 	return d, nil
 }
 
-// soundStretches decompresses each run of sound chunks. The first is the object's beginning, and may be empty.
-func soundStretches(object []byte) [][]byte {
-	stretches, total := [][]byte{nil}, 0
-	reader := s2.NewReader(nil, s2.ReaderIgnoreStreamIdentifier(), s2.ReaderMaxBlockSize(maxChunkBytes))
-	const identifierBytes = 10
-	for object = object[min(identifierBytes, len(object)):]; len(object) > chunkHeadBytes && total < maxRowsBytes; {
-		last, length := &stretches[len(stretches)-1], chunkHeadBytes+int(object[1])+int(object[2])<<8+int(object[3])<<16
-		if object[0] <= lastDataType && length <= min(len(object), maxChunkBytes) {
-			reader.Reset(bytes.NewReader(object[:length]))
-			if rows, err := io.ReadAll(reader); err == nil && len(rows) > 0 {
-				*last, object, total = append(*last, rows...), object[length:], total+len(rows)
-				continue
-			}
+func (s Located) objectSizes(ctx context.Context) (map[int]int64, error) {
+	sizes := map[int]int64{}
+	listed, err := s.From.List(ctx, s.rowsFolder())
+	for _, o := range listed {
+		if i, err := strconv.Atoi(o.Name); err == nil && i < state.MaxRanges {
+			sizes[i] = min(o.Size, maxRangeBytes)
 		}
-		if object = object[1:]; len(*last) > 0 || len(stretches) == 1 { // The length may be what is damaged.
+	}
+	return sizes, err
+}
+
+// object returns nil if it cannot be read.
+func (s Located) object(ctx context.Context, i int, size int64, note func(error)) []byte {
+	if size <= 0 {
+		return nil
+	}
+	data := make([]byte, size)
+	if err := bucket.Insist(ctx, s.From, s.rowsKey(i), data, 0); err != nil {
+		note(fmt.Errorf("%s: %w", s.rowsKey(i), err))
+		return nil
+	}
+	return data
+}
+
+// soundStretches decompresses each run of sound chunks. The first is the object's beginning, and may be empty.
+// twins gives other objects that should have the same bytes.
+func soundStretches(object []byte, twins func() [][]byte) [][]byte {
+	reader := s2.NewReader(nil, s2.ReaderIgnoreStreamIdentifier(), s2.ReaderMaxBlockSize(maxChunkBytes))
+	stretches, total := [][]byte{nil}, 0
+	const identifierBytes = 10
+	for at := identifierBytes; at+chunkHeadBytes < len(object) && total < maxRowsBytes; {
+		rows, length := readChunk(reader, object[at:])
+		for i := 0; rows == nil && i < len(twins()); i++ {
+			rows, length = readChunk(reader, twins()[i][at:])
+		}
+		if last := &stretches[len(stretches)-1]; rows != nil {
+			*last, at, total = append(*last, rows...), at+length, total+len(rows)
+		} else if at++; len(*last) > 0 || len(stretches) == 1 { // The length may be what is damaged.
 			stretches = append(stretches, nil)
 		}
 	}
 	return stretches
+}
+
+// readChunk returns nil unless some bytes begin with a sound chunk of rows.
+func readChunk(reader *s2.Reader, b []byte) (rows []byte, length int) {
+	if length = chunkHeadBytes + int(binary.LittleEndian.Uint32(b)>>8); b[0] > lastDataType || length > min(len(b), maxChunkBytes) {
+		return nil, 0
+	}
+	reader.Reset(bytes.NewReader(b[:length]))
+	if rows, err := io.ReadAll(reader); err == nil && len(rows) > 0 {
+		return rows, length
+	}
+	return nil, 0
 }
 
 // stretchesOf keeps the objects around a hole in memory, since a join comes back to those for each row.
@@ -96,7 +144,7 @@ func (d *Damaged) stretchesOf(object int) [][]byte {
 		maps.DeleteFunc(d.sound, func(i int, stretches [][]byte) bool {
 			return i != d.at.object && slices.ContainsFunc(stretches, func(rows []byte) bool { return len(rows) > 0 }) && i != object-1
 		})
-		d.sound[object] = soundStretches(d.read(object))
+		d.sound[object] = d.read(object)
 	}
 	return d.sound[object]
 }

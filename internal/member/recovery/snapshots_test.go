@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -105,14 +106,30 @@ func TestSnapshotsThatEachLackRowsWhichChangedBetweenThem(t *testing.T) {
 	h.damage(export, 3, flipBit)
 	h.remove(older, "rows", "*", "00001")
 	h.remove(newer, "rows", "*", "00001")
-	plan, _, err := h.planFrom(t, export, older, newer)
-	check(t, err, "")
-	known.Bug(t, "plan-joins-no-rows-that-changed", func() error {
-		if plan.Base.Size == h.sizeAfter(50) {
-			return nil
-		} else if !doubts(plan, older) || !doubts(plan, newer) {
-			return errors.New("the plan drops writes, and does not say so")
+	known.Bug(t, "plan-joins-no-rows-that-changed", func() error { return h.joinsUpTo(50, export, older, newer) })
+}
+
+func TestSnapshotsThatAreDamagedInAdjoiningChunks(t *testing.T) {
+	h := newHistory(t, 60, cargo)
+	export, one, other := h.export(newPath(t), 55), h.bucket(50), h.bucket(50)
+	h.damage(export, 3, flipBit)
+	for i, bucket := range []string{one, other} {
+		path := must(filepath.Glob(filepath.Join(bucket, "rows", "*", "*")))[0]
+		file, at := must(os.ReadFile(path)), 0
+		for range 2 + i {
+			at += 4 + int(binary.LittleEndian.Uint32(file[at:])>>8)
 		}
-		return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size)
-	})
+		check(t, os.WriteFile(path, flipBit(file, at+4), 0o600), "")
+	}
+	h.mustKeep(55, export, one, other)
+}
+
+func (h *history) joinsUpTo(write int, export, one, other string) error {
+	plan, _, err := h.planFrom(h.t, export, one, other)
+	if err != nil || plan.Base.Size == h.sizeAfter(write) {
+		return err
+	} else if !doubts(plan, one) || !doubts(plan, other) {
+		return errors.New("the plan drops writes, and does not say so")
+	}
+	return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size)
 }

@@ -9,12 +9,15 @@
 **Fix.** What is left of a snapshot is now a copy in [the common join](nodes-join-no-adjoining-pages.md) (`snapshot/damaged.go`). Each chunk of 64 KiB has a checksum, so a wrong bit costs one chunk.
 Chunks end anywhere in a row, so the reader finds its place again by the last key that another copy has given. It does without the list of ranges, if that is damaged.
 
+**My first version** lost the row that lies across two neighbouring chunks, if each snapshot lacked one of them. A bad chunk now first comes from any snapshot of the same root entry whose object has the same length.
+
 **Looked at too.** A damaged snapshot cannot be replayed to a later size, and nor can a disk whose replay meets its own bad rows. Yet two members' copies are mostly of different ages.
 If the join fails, the plan tries once more, and lets such copies stand in for the missing rows (`state/otherage.go`). It leaves out the rows that record a later position. That is right if the missing rows did not change in between, and the digest decides.
 
-**Tests.** `TestSnapshotsThatLackDifferentRangesPastALoss` was the expected failure. Its neighbours have wrong bits within one object, a damaged list, a damaged disk, and snapshots of different ages.
+**Tests.** `TestSnapshotsThatLackDifferentRangesPastALoss` was the expected failure. Its neighbours have wrong bits within one object and in neighbouring chunks, a damaged list, a damaged disk, and snapshots of different ages.
+Two snapshots that real nodes had written, each with two wrong bits, also joined, and one alone was refused.
 
-**Cost.** A damaged snapshot is downloaded up to three times for each state that is tried. A plan now writes the base from the state that it has checked, and no longer reads the sources a second time.
+**Cost.** A damaged snapshot is downloaded several times for each state that is tried. A plan now writes the base from the state that it has checked, and no longer reads the sources a second time.
 
 **What stays** (`plan-joins-no-rows-that-changed`). If each copy lacks a row that has changed between their ages, there is no size at which all rows are known. The newer copy's rows follow from the entries in between,
-but the rules cannot replay those without the older version of each row that they change. The signers are told. A row that lies across two bad chunks of different snapshots is lost too.
+but the rules cannot replay those without the older version of each row that they change. The signers are told.

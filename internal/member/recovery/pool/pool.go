@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -37,10 +38,11 @@ type Pool struct {
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
-	states  []*Stored
-	genesis *governance.Genesis
-	trust   *receipt.Trust
-	closers []func() error
+	states    []*Stored
+	snapshots []snapshot.Located // among the states
+	genesis   *governance.Genesis
+	trust     *receipt.Trust
+	closers   []func() error
 
 	installed *receipt.Trust // trust, with any orders that are being replaced
 	replaced  []entry.Plan   // whose orders the caller gives up, and may never have seen

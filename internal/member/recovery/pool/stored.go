@@ -59,10 +59,12 @@ func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Sou
 			p.VoidBy = append(p.VoidBy, p.trust.Orders()[i])
 			continue
 		}
+		located := snapshot.Located{Stored: s, From: from}
+		p.snapshots = append(p.snapshots, located)
 		p.addState(Stored{Source: source, Size: s.Size, fetch: func(ctx context.Context, root *entry.Root, into state.Config) error {
 			return s.Download(ctx, from, root, into, func(uint64, uint64) {})
 		}, damaged: func(ctx context.Context) (state.Copy, error) {
-			return s.OpenDamaged(ctx, from, source.Note)
+			return located.OpenDamaged(ctx, p.snapshots, source.Note)
 		}})
 	}
 	return err
