@@ -234,3 +234,11 @@ func TestALineThatSaysNoToBlankDoesNotGoToBearer(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWhoseNameNoManifestCanHoldIsStillARival(t *testing.T) {
+	for _, name := range []string{"r\xe9vis\xe9.json", " revised.json", "re\tvised.json"} {
+		if got := planned(t, "", map[string]string{"a.json": whole("A"), name: whole("A"), "b.json": whole("B")}); !slices.Equal(got, []string{"B"}) {
+			t.Errorf("beside %q: %v", name, got)
+		}
+	}
+}

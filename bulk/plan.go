@@ -116,18 +116,22 @@ func (p Plan) read(r *reader, item *Item, path string) (err error) {
 	if p.Pattern != "" && (file == nil || !file.DCSA) && plainName.MatchString(stem(name)) {
 		terms.Number, item.Bill.Number = stem(name), stem(name)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !utf8.ValidString(name) || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return fmt.Errorf("a manifest cannot hold the name %q: rename the file", name)
 	}
 	item.checksum = file.Checksum
 	terms.Blank = terms.Blank && againstBlank(file) == nil
-	if err = item.complete(file, terms, byDefault); p.Pattern != "" && errors.Is(err, client.ErrNoNumber) {
+	switch err = item.complete(file, terms, byDefault); { // Even a line that fails needs its number, to stop a rival.
+	case !fitsManifest(name):
+		return fmt.Errorf("a manifest cannot hold the name %q: rename the file", name)
+	case p.Pattern != "" && errors.Is(err, client.ErrNoNumber):
 		return errors.New("the name holds more than letters, digits, - and _, as a copy's does: delete the line, or type its number")
 	}
 	return err
+}
+
+func fitsManifest(name string) bool {
+	return utf8.ValidString(name) && name == strings.TrimSpace(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
 // mayBeMended tells whether JSON that is no DCSA transport document may be meant as one, and must not be left out unnoticed.
@@ -143,7 +147,10 @@ func (p Plan) rowOf(item *Item, path string) (cells row) {
 		bill.Holder, bill.Endorsee, bill.Straight = cmp.Or(bill.Holder, title.Holder), cmp.Or(title.Consignee, title.Endorsee), !title.Consignee.IsZero()
 		bill.Blank = title.Blank && bill.File != nil && againstBlank(bill.File) == nil
 	}
-	cells[numberColumn], cells[fileColumn], cells[holderColumn] = bill.Number, strings.ToValidUTF8(path, "\ufffd"), bill.Holder.String()
+	cells[numberColumn], cells[holderColumn] = bill.Number, bill.Holder.String()
+	if fitsManifest(item.Place) {
+		cells[fileColumn] = strings.ToValidUTF8(path, "\ufffd")
+	}
 	switch {
 	case bill.Blank:
 		cells[blankColumn] = yes

@@ -29,13 +29,15 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	if err != nil {
 		return nil, nil, errorf(Refused, "invalid", "%v", err)
 	}
+	d := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}
 	bill, _, err := c.CheckBill(ctx, Read{}, file, parts.Issue)
+	if issue, unproved := c.verifier.Trust().Verify(parts.Issue); unproved == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
+		if file, d.Document = file.Transport, document.TransportText(parts.Document); err != nil { // The fields around it are left out, so they do no harm.
+			bill, _, err = c.CheckBill(ctx, Read{}, file, parts.Issue)
+		}
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	d := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}
-	if issue, err := c.verifier.Trust().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
-		d.Document = document.TransportText(parts.Document)
 	}
 	readHistory := func(bill *Bill, version uint64) ([]dossier.Proof, error) {
 		return c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil })

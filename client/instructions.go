@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,7 +166,11 @@ func (s actionSaver) checkApproval(e *trade.Event, saved *Saved, version uint64)
 
 // matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.
 func (d *Done) matchFile(secret []byte) error {
-	for _, file := range []*document.Document{d.File, cmp.Or(d.File.Transport, d.File)} {
+	files := []*document.Document{d.File}
+	if d.File.PlainRequest && d.Event.Op == trade.OpIssueBill {
+		files = append(files, d.File.Transport)
+	}
+	for _, file := range files {
 		if commitment, salt := file.Commit(secret, d.Event.Document); commitment == d.Event.Commitment {
 			d.File, d.salt = file, salt
 			return nil

@@ -14,22 +14,26 @@ func (s actionSaver) committedFile(ctx context.Context, a *Action, id string) (*
 	if a.Op != trade.OpIssueBill || a.File.Transport == nil {
 		return a.File, nil
 	}
-	// A ledger can hold bills that commit to their whole request. Issuing one of those again must find its
-	// receipt, and must not pass for a new document.
+	// An earlier release may have chosen the other. Issuing such a bill again must find its receipt, and must not
+	// pass for a new document.
+	chosen, other := a.File, a.File.Transport
+	if a.File.Request {
+		chosen, other = other, chosen
+	}
 	bill, err := s.ledger.Bill(ctx, Read{}, id)
 	if hasRule(err, trade.RuleNotFound) {
-		return a.File.Transport, nil
+		return chosen, nil
 	}
 	if err != nil {
 		return nil, notYet(err)
 	}
-	whole, _ := a.File.Commit(s.profile.SaltSecret, id)
+	earlier, _ := other.Commit(s.profile.SaltSecret, id)
 	var issues []Event
 	if bill.Version > firstVoidVersion { // another document may have replaced it
 		issues, _, err = s.timeline.survivingIssues(ctx, bill)
 	}
-	if bill.Commitment == whole || slices.ContainsFunc(issues, func(e Event) bool { return e.Details.Commitment == whole }) {
-		return a.File, err
+	if bill.Commitment == earlier || slices.ContainsFunc(issues, func(e Event) bool { return e.Details.Commitment == earlier }) {
+		return other, err
 	}
-	return a.File.Transport, err
+	return chosen, err
 }

@@ -70,8 +70,9 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		return nil, err
 	}
 	request := *transport
-	request.Checksum, request.Transport, request.PlainRequest = d.Checksum, transport, true
+	request.Checksum, request.Transport, request.Request, request.PlainRequest = d.Checksum, transport, true, true
 	for name := range whole.Members() {
+		request.Request = request.Request && (transport.DCSA || requestFields[name] || isTerm(name))
 		request.PlainRequest = request.PlainRequest && requestFields[name]
 	}
 	request.addParty(Holder, outer["issueTo"])
@@ -80,6 +81,12 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		request.Doubt = doubtInRequest(outer)
 	}
 	return &request, nil
+}
+
+// isTerm tells whether a field is one by which a line of a bulk issue says who gets its bill.
+func isTerm(name string) bool {
+	name = strings.ToLower(strings.TrimSpace(name))
+	return ownFields[name] || roleOf(name) != "" || name == "straight" || name == "blank"
 }
 
 // readCited reads an object that has a bill's number, as a transport document does and many other messages do too.

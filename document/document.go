@@ -62,10 +62,13 @@ type Document struct {
 	Doubt string
 	// Unfit, if not nil, is why it cannot be issued as a bill.
 	Unfit error
-	// Transport is the transport document inside an issuance request. That is what travels on, so the
-	// issue of a bill commits to it, and not to the request.
+	// Transport is the transport document in its field "document", as in an issuance request.
 	Transport *Document
-	// PlainRequest means that it has a Transport, and no field around that which an issuance request does not have.
+	// Request means that its Transport is the whole bill: that has all of DCSA's fields, or only a request's fields and
+	// terms stand around it. The issue then commits to the Transport, which is what travels on.
+	Request bool
+	// PlainRequest means that no field stands around its Transport which an issuance request does not have. Only
+	// such a file passes for its Transport in a check, since anyone can put a forgery around a true document.
 	PlainRequest bool
 
 	slip error // why a file that is named as JSON is not
@@ -133,6 +136,8 @@ func (d *Document) commitment(salt []byte) trade.Commitment {
 var (
 	// ErrMismatch means that a write commits to another document than the one at hand.
 	ErrMismatch = errors.New("the file is not the document that the entry commits to")
+	// ErrWrapped is the ErrMismatch of a file that holds the true document, and more.
+	ErrWrapped = fmt.Errorf(`%w: it holds that document, as its "document", inside other fields, which nothing proves`, ErrMismatch)
 	// ErrNotLive means that a file was a bill's document, but gives no claim to the goods any more.
 	ErrNotLive = errors.New("the document is no longer live")
 	// ErrNotCompared means that a receipt offers nothing to compare a file with. The file may be the true one.
@@ -169,6 +174,9 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
 	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:
+		if !d.PlainRequest {
+			return nil, ErrWrapped
+		}
 		return d.Transport, nil
 	case d.slip != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMismatch, d.slip)

@@ -116,7 +116,7 @@ func (f *Finding) match(d *Dossier, issue entry.Write) error {
 	}
 	matched, err := file.Match(issue, d.Salt)
 	if err == nil && matched != file {
-		return fmt.Errorf("%w: it holds that document inside other fields, which nothing proves", document.ErrMismatch)
+		return document.ErrWrapped
 	}
 	f.Checksum = file.Checksum
 	return err

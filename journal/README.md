@@ -239,6 +239,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Ledger time and the last changes to the write path, tested](checks/time-and-path-fixes-tested.md) | Ledger time, links, detours and repeats, with a record under faults. |
 | [The last fixes to upgrades, recovery and storage, tested on real processes](checks/operator-mends-tested.md) | The guard on early starts, exports after a recovery, joined states and shared keys. |
 | [The last changes to consensus, and a record under faults](checks/record-after-liar-fixes.md) | Tails, terms and members' clocks, and a record on cores of its own. |
+| [The clients and connectors of 0.5.0, tested again](checks/documents-and-gateway-tested.md) | clients under faults, and files that wrap a bill |
+| [The operator's tools of 0.5.0, tested again](checks/upgrade-and-recovery-tested.md) | an upgrade under load, and the operator's tools two at a time |
 
 ## Measurements
 

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -92,18 +93,31 @@ func (g *gatherer) takeElection(e *Export, firstRoot uint64) {
 	}
 }
 
-// firstRootAfter returns the position of the first root entry of a later term, or the export's size.
+// firstRootAfter returns the position of the first root entry of a later term, or the export's size. Only a gap that
+// may hide that entry is trouble.
 func (g *gatherer) firstRootAfter(e *Export, term uint64) uint64 {
-	return uint64(sort.Search(int(e.Size()), func(position int) bool {
+	found := uint64(sort.Search(int(e.Size()), func(position int) bool {
 		_, root := g.rootBefore(e, uint64(position)+1)
 		return root != nil && root.Term > term
 	}))
+	before, _ := g.rootBefore(e, found)
+	g.note(e.tiles.gaps.lacks(before, found))
+	return found
 }
 
-// rootBefore returns the last root entry before a position, or nil.
+// rootBefore returns the last root entry that the export holds before a position, or nil.
 func (g *gatherer) rootBefore(e *Export, end uint64) (uint64, *entry.Root) {
-	for end > 0 && g.err == nil {
+	for gaps := e.Gaps(); end > 0 && g.err == nil; {
 		first := (end - 1) / tileWidth * tileWidth
+		for _, gap := range gaps {
+			if gap.First < end {
+				first = max(first, gap.End)
+			}
+		}
+		if first >= end {
+			end = gaps[slices.IndexFunc(gaps, func(gap governance.Span) bool { return gap.End == first })].First
+			continue
+		}
 		entries, err := e.Entries(first, end)
 		g.note(err)
 		for i, data := range slices.Backward(entries) {

@@ -95,3 +95,14 @@ func TestAMajorityCannotFrameAnHonestNode(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestBlameSearchesPastAnOldLoss(t *testing.T) {
+	for _, lost := range [][]uint64{{32, 64}, {448, 480}, {512, 544}, {640, 800}} {
+		shared := func() *ledger { return found().grow("S", 900).honestlyElect(2, "n1").grow("T", 1000) }
+		a, b := shared().grow("A", 1100), shared().honestlyElect(4, "n3").grow("B", 1100)
+		a.lost, b.lost = lose(lost...), lose(lost...)
+		if got := charged(t, a.id(), nil, a.export(t, t.TempDir()), b.export(t, t.TempDir())); !strings.HasPrefix(got, "n2: it signed the checkpoint of size 1100") {
+			t.Errorf("without %v: %q", lost, got)
+		}
+	}
+}

@@ -78,6 +78,7 @@ func (c *call) checkBill(in *TitleCheck) (*CheckedBill, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.PlainRequest = file.PlainRequest && in.Receipt.Value != nil // A dossier holds only what is proved.
 	title, err := c.Client.CheckTitle(c.ctx, client.Read{}, in.ID, file, issue)
 	if err != nil {
 		return nil, err

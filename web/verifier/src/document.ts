@@ -38,8 +38,11 @@ export function checkDocument(
     ? "its content, or the receipt's salt, has changed"
     : "its bytes, which include its line ends, or the receipt's salt, have changed";
   demand(inside && matches(canonicalSum(inside)), "document", cause);
+  demand(isPlainRequest(value!), "document", wrapped);
   return "inside";
 }
+
+export const wrapped = "the file holds the document inside other fields, which nothing proves";
 
 const requestFields = [
   "document",
@@ -50,8 +53,7 @@ const requestFields = [
 ];
 
 /** Tells whether JSON that holds a transport document has no field around it which an issuance request does not have. */
-export const isPlainRequest = (file: Uint8Array) =>
-  Object.keys(parseContainer(textOf(file)) ?? {}).every((name) => requestFields.includes(name));
+const isPlainRequest = (value: object) => Object.keys(value).every((name) => requestFields.includes(name));
 
 const textOf = (file: Uint8Array) => new TextDecoder(encodingOf(file)).decode(file);
 

@@ -1,7 +1,7 @@
 // The section "Dossier" of docs/formats.md.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { checkDocument, isPlainRequest } from "./document.js";
+import { checkDocument, wrapped } from "./document.js";
 import type { Entry, Write } from "./entry.js";
 import { follow, type Bill } from "./follow.js";
 import { demand, within } from "./invalid.js";
@@ -55,10 +55,8 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     if (index === 0) {
       const isInside = (each: Uint8Array) =>
         within("the document", () => checkDocument(each, salt, entry.commitment, entry.event)) === "inside";
-      const wrapped = "the file holds the document inside other fields, which nothing proves";
       demand(!isInside(document), "document", wrapped);
       insideRequest = inputs.document !== undefined && isInside(inputs.document);
-      demand(!insideRequest || isPlainRequest(inputs.document!), "document", wrapped);
     }
     return { position, entry, holder: bill.holder };
   });

@@ -251,7 +251,7 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     writeFileSync(path("gold.json"), atob(gold));
     assert.deepEqual([theirs("sand.json").status, theirs("gold.json").status], [0, 1]);
     const forged = { ledger, dossier: file("requested.json"), document: file("gold.json"), ...demand };
-    assert.throws(() => verifyDossier(forged), { reason: "document" });
+    assert.throws(() => verifyDossier(forged), { reason: "document", message: /inside other fields/ });
   });
   await t.test("a void document beside a lone certification", () => {
     const { certification, lineage, salt } = voided;
