@@ -40,7 +40,8 @@ func (n *Node) mayOutgrowDisk(span ledger.Span) bool {
 func (n *Node) UseBucket(store *offload.Store, keepBytes int64, snapshotEvery time.Duration) {
 	n.bucket = bucketSettings{store, snapshotEvery, keepBytes}
 	n.Bucket = offload.New(offload.Config{
-		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log, Recovered: n.Installed.Order() != nil,
+		Shelved: n.shelved.Load,
+		Name:    n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log, Recovered: n.Installed.Order() != nil,
 		Listed: n.Peers.Listed, Roster: n.roster, Census: n.recentHoldings, Spare: n.spare,
 		Signed: func(c *entry.Certificate) bool {
 			trust, err := n.trust()

@@ -49,6 +49,27 @@ func (l *Ledger) Segment(number uint64) Segment {
 	return s
 }
 
+// WritePack makes a pack of a span that the disk has, within one segment, and checks it against the tree.
+func (l *Ledger) WritePack(to io.Writer, span Span, pace func(int) error) (pack.Name, error) {
+	r := &reader{archive: l.archive, pace: pace, copying: new([]byte)}
+	w, err := pack.NewWriter(r.Layout, to, span.First, l.archive)
+	for err == nil && w.End() < span.End {
+		var b *pack.Bundle
+		if b, err = r.bundle(w.End()); err == nil && w.Add(b) >= archivePieceBytes {
+			err = w.Flush()
+		}
+	}
+	if err != nil {
+		return pack.Name{}, err
+	}
+	name, root, err := w.Finish()
+	want, unknown := merkle.Root(l.archive, span.End)
+	if err = errors.Join(err, unknown); err == nil && root != want {
+		err = errUnread
+	}
+	return name, err
+}
+
 // CanCheck tells whether the ledger knows enough of its tree to check a segment's pack. In a large hole that takes the
 // segment after it.
 func (l *Ledger) CanCheck(segment Span) bool {

@@ -6,10 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
-// inventory is the full packs that the bucket is known to have.
+// inventory is the full packs, or the parts, that the bucket is known to have.
 type inventory struct {
 	mutex   sync.Mutex
 	byFirst map[uint64][]item
@@ -87,3 +88,18 @@ func (v *inventory) of(first uint64) (sound, damaged []pack.Object) {
 }
 
 func anyOf(objects []pack.Object) pack.Object { return objects[rand.IntN(len(objects))] }
+
+// lacks returns the pieces of a span that no sound pack has.
+func (v *inventory) lacks(span copies.Span, onlyChecked bool) []copies.Span {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	var held []copies.Span
+	for first, items := range v.byFirst {
+		for _, it := range items {
+			if !it.damaged && (it.checked || !onlyChecked) {
+				held = append(held, copies.Span{First: first, End: it.Name.End})
+			}
+		}
+	}
+	return copies.Without([]copies.Span{span}, copies.Union(held))
+}

@@ -40,6 +40,9 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		k.Yield(ctx, bytes/cheaper)
 		return ctx.Err()
 	}
+	if k.isShort(j.pack) {
+		return k.uploadPart(ctx, ledger.Span{First: j.pack.Name.First, End: j.pack.Name.End}, pace)
+	}
 	switch j.action {
 	case upload:
 		err = k.upload(ctx, j, pace)

@@ -53,6 +53,8 @@ type Config struct {
 	Census func() map[string]copies.Holding
 	// Spare returns the positions that neither a restart nor a commit reads.
 	Spare func() ledger.Span
+	// Shelved returns the size of the snapshot that counts in the bucket, or 0.
+	Shelved func() uint64
 	// Signed tells whether a waypoint has the signatures of a majority.
 	Signed func(*entry.Certificate) bool
 	// Yield waits until it is the turn of some bytes.
@@ -63,6 +65,7 @@ type Config struct {
 type Keeper struct {
 	Config
 	inventory inventory
+	parts     inventory
 	accounts  accounts
 	probed    atomic.Pointer[probe]
 	planned   atomic.Pointer[plan]
@@ -89,6 +92,7 @@ func New(config Config) *Keeper {
 	k := &Keeper{Config: config, inventory: inventory{byFirst: map[uint64][]item{}}, busy: map[uint64]context.CancelFunc{}, failures: map[uint64]failure{}}
 	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}}
 	k.accounts.claims, k.accounts.here = map[string]AccountClaim{}, map[string]bool{}
+	k.parts.byFirst = map[uint64][]item{}
 	k.probed.Store(&probe{err: errUnasked})
 	k.planned.Store(&plan{})
 	return k

@@ -47,7 +47,10 @@ func must(t *testing.T, err error) {
 
 // fullLedger returns a ledger that has fullPacks. Its entries differ from the usual ones from a position on.
 func fullLedger(t *testing.T, otherFrom uint64) *ledger.Ledger {
-	fs := vfs.NewMem()
+	return fullLedgerOn(t, vfs.NewMem(), otherFrom)
+}
+
+func fullLedgerOn(t *testing.T, fs vfs.FS, otherFrom uint64) *ledger.Ledger {
 	l, err := ledger.Open(fs, "ledger", ledger.Tiny())
 	for must(t, err); l.Size() < fullPacks*l.SegmentEntries()+10; {
 		data := fmt.Append(nil, "entry ", l.Size())
@@ -65,11 +68,14 @@ func fullLedger(t *testing.T, otherFrom uint64) *ledger.Ledger {
 }
 
 func newRig(t *testing.T, condition badbucket.Condition) *rig {
+	return newRigOn(t, fullLedger(t, math.MaxUint64), condition)
+}
+
+func newRigOn(t *testing.T, l *ledger.Ledger, condition badbucket.Condition) *rig {
 	for _, variable := range badbucket.Credentials {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
-	l := fullLedger(t, math.MaxUint64)
 	r := &rig{t: t, bucket: badbucket.New(1)}
 	r.bucket.Impose(condition)
 	r.spareEnd.Store(math.MaxUint64)
@@ -82,8 +88,9 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 		Census: func() map[string]copies.Holding {
 			return map[string]copies.Holding{"b1": {Commit: r.othersHold.Load()}, "c1": {Commit: r.othersHold.Load()}}
 		},
-		Spare:  func() ledger.Span { return ledger.Span{End: r.spareEnd.Load()} },
-		Signed: func(*entry.Certificate) bool { return true }, Yield: func(context.Context, int) {},
+		Spare:   func() ledger.Span { return ledger.Span{End: r.spareEnd.Load()} },
+		Shelved: l.Archived,
+		Signed:  func(*entry.Certificate) bool { return true }, Yield: func(context.Context, int) {},
 	})
 	l.UseBucket(r.Store)
 	r.NoteAccount("b1", AccountClaim{})

@@ -68,6 +68,8 @@ func (k *Keeper) plan() *plan {
 		j, failed := choose(s, sound, damaged, due), k.failures[s.First]
 		if maybeVoid {
 			j.action, j.pack = compare, sound[0]
+		} else if j.action == "" && len(sound) == 0 {
+			j = k.choosePart(s)
 		}
 		if failed.action != j.action && (failed.action != restore || j.action != rely) { // permit may turn the one into the other.
 			failed = failure{}
@@ -79,7 +81,7 @@ func (k *Keeper) plan() *plan {
 		} else if fillable && len(sound) > 0 {
 			checkable, uncheckable = checkable || canCheck, uncheckable || !canCheck
 		}
-		if !working || !canCheck || s.End > full || k.busy[s.First] != nil || len(k.busy)+len(p.jobs) >= workers || time.Now().Before(failed.until) {
+		if !working || !canCheck || s.End > full && j.action != upload || k.busy[s.First] != nil || len(k.busy)+len(p.jobs) >= workers || time.Now().Before(failed.until) {
 			continue
 		}
 		if j.failed = failed.times; k.permit(&j, asked) && k.crowds[j.action].admit() {

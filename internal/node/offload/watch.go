@@ -47,6 +47,7 @@ func (k *Keeper) watch(ctx context.Context) {
 			var listed []pack.Object
 			if listed, err = bucket.ListPacks(ctx, k.Store); err == nil {
 				nextListing = time.Now().Add(time.Duration(len(listed)) * listPausePerPack)
+				k.parts.replace(slices.DeleteFunc(slices.Clone(listed), func(o pack.Object) bool { return !k.isShort(o) }), began)
 				k.inventory.replace(slices.DeleteFunc(listed, k.isShort), began)
 			}
 		}

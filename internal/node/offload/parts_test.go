@@ -1,0 +1,45 @@
+package offload
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
+)
+
+func TestPastALossTheBucketGetsAllThatIsLeftUpToTheSnapshot(t *testing.T) {
+	fs := vfs.NewMem()
+	l := fullLedgerOn(t, fs, math.MaxUint64)
+	path := "ledger/archive/" + l.Segment(1).Full.Name.String()
+	must(t, l.Close())
+	data, err := disk.ReadFile(fs, path)
+	must(t, err)
+	data[len(data)/8] ^= 1
+	must(t, disk.ReplaceFile(fs, path, data))
+	l, err = ledger.Open(fs, "ledger", ledger.Tiny())
+	must(t, err)
+	var left []uint64
+	for at := range l.Archived() {
+		if _, err := l.Entry(at); err == nil {
+			left = append(left, at)
+		}
+	}
+	if must(t, l.Inspect()); len(l.Lacking()) != 1 || l.Archived()%l.SegmentEntries() == 0 {
+		t.Fatalf("it lacks %v of %d", l.Lacking(), l.Archived())
+	}
+	l.AcceptLoss(l.Lacking()[0])
+	r := newRigOn(t, l, badbucket.Condition{})
+	r.await("the entries that are left", func() bool {
+		packs, err := bucket.ListPacks(t.Context(), r.Store)
+		return err == nil && !slices.ContainsFunc(left, func(at uint64) bool {
+			return !slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.First <= at && at < o.Name.End })
+		})
+	})
+}
