@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/node/pack"
@@ -17,8 +18,10 @@ const (
 	remoteAheadBytes  = 256 << 10
 	remoteStreamBytes = 1 << 20
 	remoteSweepBytes  = 2 << 20
-	// On a narrow line a read grows only to what should take remoteAheadTime, since a caller waits for all of it.
-	remoteAheadTime = time.Second
+	// A caller waits for all of a read. So on a narrow line it has only what should take remoteAheadTime longer than the read
+	// of a page, down to remoteLeastBytes.
+	remoteLeastBytes = 16 << 10
+	remoteAheadTime  = time.Second
 	// remoteCached is how many pages, and how many pieces of records, stay in memory.
 	remoteCached = 32
 )
@@ -67,8 +70,9 @@ func (r *ring[T]) clear() {
 }
 
 type remoteCache struct {
-	pages         ring[remotePage]  // which match the tree
-	pieces, index ring[remotePiece] // of records and of pages, which have yet to be checked
+	pages               ring[remotePage]  // which match the tree
+	pieces, index       ring[remotePiece] // of records and of pages, which have yet to be checked
+	pageBytes, pageTime atomic.Int64      // of the last read of a page, whose time is mostly the line's delay
 }
 
 type remotePage struct {
@@ -83,10 +87,10 @@ type remotePiece struct {
 	took   time.Duration
 }
 
-// nextLength returns how much to ask for when reading on from the piece.
-func (p remotePiece) nextLength() int {
-	inTime := time.Duration(len(p.data)) * remoteAheadTime / max(p.took, remoteAheadTime/2)
-	return min(int(inTime), remoteStreamBytes)
+// inTime returns how much to ask for at most, at the pace of an earlier read.
+func (c *remoteCache) inTime(bytes int, took time.Duration) int {
+	allowed := remoteAheadTime + time.Duration(c.pageTime.Load())
+	return max(remoteLeastBytes, int(time.Duration(bytes)*allowed/max(took, time.Microsecond)))
 }
 
 // remoteReader reads one pack in the bucket, and checks all that it returns against the tree.
@@ -144,7 +148,13 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 	if kept {
 		return copy(b, piece.data[offset-piece.offset:]), nil
 	} else if r.ahead == 0 {
-		return r.fetch(b, offset)
+		began := time.Now()
+		n, err := r.fetch(b, offset)
+		if err == nil && r.pieces == &r.cache.index {
+			r.cache.pageBytes.Store(int64(n))
+			r.cache.pageTime.Store(int64(time.Since(began)))
+		}
+		return n, err
 	}
 	data, err := r.readAhead(len(b), offset)
 	return copy(b, data), err
@@ -153,12 +163,17 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 // readAhead returns a new piece of at least some length, and keeps it.
 func (r remoteBytes) readAhead(length int, offset int64) ([]byte, error) {
 	var begun []byte
+	ahead := min(r.ahead, r.cache.inTime(int(r.cache.pageBytes.Load()), time.Duration(r.cache.pageTime.Load())))
 	if last, goesOn := r.pieces.find(func(p remotePiece) bool {
 		return p.of == r.pack && p.offset < offset && offset <= p.offset+int64(len(p.data))
 	}); goesOn {
-		length, begun = max(length, last.nextLength()), last.data[offset-last.offset:]
+		begun = last.data[offset-last.offset:]
+		ahead = min(max(r.ahead, min(2*len(last.data), remoteStreamBytes)-len(begun)), r.cache.inTime(len(last.data), last.took))
 	}
-	data := make([]byte, min(int64(max(length, len(begun)+r.ahead)), r.pack.Size-offset))
+	if r.pace != nil { // No caller waits.
+		ahead = max(ahead, r.ahead)
+	}
+	data := make([]byte, min(int64(max(length, len(begun)+ahead)), r.pack.Size-offset))
 	began := time.Now()
 	if had := copy(data, begun); had < len(data) {
 		if _, err := r.fetch(data[had:], offset+int64(had)); err != nil {

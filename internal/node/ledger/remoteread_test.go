@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -34,12 +35,45 @@ func TestOnANarrowLineNoReaderWaitsLongForWhatIsReadAhead(t *testing.T) {
 				if _, err := d.Read(at, at+16, math.MaxInt); err != nil {
 					return err
 				} else if took := time.Since(began); took > 3*time.Second {
-					return known.Symptom("at %d kbit/s the entries at %d took %v", kbits, at, took)
+					return fmt.Errorf("at %d kbit/s the entries at %d took %v", kbits, at, took)
 				}
 			}
 			return nil
 		}
 		must(t, readAll(1000))
-		known.Bug(t, "export-fails-under-a-megabit", func() error { return readAll(500) })
+		must(t, readAll(500))
+		must(t, readAll(270))
+	})
+}
+
+// sharedLine carries one read at a time.
+type sharedLine struct {
+	narrowLine
+	busy chan struct{}
+}
+
+func (s sharedLine) ReadPack(name pack.Name, b []byte, offset int64) error {
+	s.busy <- struct{}{}
+	defer func() { <-s.busy }()
+	return s.narrowLine.ReadPack(name, b, offset)
+}
+
+func TestAReaderSharesANarrowLineWithTheNodesOwnCheck(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		d, b := newDriver(t, 1, vfs.NewMem(), Options{Inline: true, SegmentHeight: 13}), newMemoryBucket()
+		d.offloadNoise(b, func(int) int { return 500 })
+		d.reopenWith(sharedLine{narrowLine{b, 300}, make(chan struct{}, 1)})
+		checked := make(chan error)
+		go func() { checked <- d.CheckRemote(d.Segment(0).Remote, Span{End: 4096}, func(int) error { return nil }) }()
+		time.Sleep(5 * time.Second)
+		known.Bug(t, "export-fails-under-a-megabit", func() error {
+			began := time.Now()
+			_, err := d.Read(4096, 4112, math.MaxInt)
+			if took := time.Since(began); err == nil && took > 3*time.Second {
+				return known.Symptom("the entries took %v", took)
+			}
+			return err
+		})
+		must(t, <-checked)
 	})
 }
