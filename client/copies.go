@@ -22,11 +22,11 @@ func (s *Status) Copies(voters []string) Copies {
 	return copies.Take(holdings, voters, accepted)
 }
 
-// Uncounted returns the retired nodes that run and are still needed, but are too damaged to say what they hold.
-// They may have entries that Copies calls lost.
+// Uncounted returns the retired nodes that run and are still needed, but are too damaged to say what they hold,
+// and the nodes with packs that they may not open. They may have entries that Copies calls lost.
 func (s *Status) Uncounted() (names []string) {
 	for _, n := range s.Nodes {
-		if n.Up && n.Role == string(governance.Retired) && n.Keep != "" && n.Code == "" { // Every account names a code version.
+		if n.Up && n.Role == string(governance.Retired) && n.Keep != "" && n.Code == "" || n.DeniedPacks > 0 { // Every account names a code version.
 			names = append(names, n.Name)
 		}
 	}

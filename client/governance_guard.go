@@ -162,7 +162,7 @@ func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
 		risks.object(RuleHistoryHeld, "these nodes do not answer, and may hold entries that no other does: %s; start them, or vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) if their disks are gone", strings.Join(unheard, ", "))
 	}
 	if uncounted := status.Uncounted(); len(uncounted) > 0 && givesUp {
-		risks.object(RuleHistoryHeld, "these retired nodes are too damaged to say what they hold, and may hold entries that no other does: %s; let the voters fetch from them, and vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) only if the entries stay lost", strings.Join(uncounted, ", "))
+		risks.object(RuleHistoryHeld, "these nodes cannot read all that they hold, and may hold entries that no other does: %s; mend their permissions or let the voters fetch from them, and vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) only if the entries stay lost", strings.Join(uncounted, ", "))
 	}
 	// A node that is shut out can give its copy to nobody.
 	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)

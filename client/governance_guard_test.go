@@ -76,6 +76,7 @@ func TestTheGuardDoesNotTakeADamagedRetireeForEmpty(t *testing.T) {
 		}{
 			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes"}}, RuleHistoryHeld},
 			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes", Code: governancetest.Code, Commit: 9, Holes: lost}}, ""},
+			{NodeStatus{Up: true, Account: Account{Code: governancetest.Code, Commit: 9, Holes: lost, DeniedPacks: 1}}, RuleHistoryHeld},
 			{NodeStatus{}, ""},
 			{NodeStatus{Unheard: true}, RuleHistoryHeld},
 		} {

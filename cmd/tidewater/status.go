@@ -43,7 +43,7 @@ func writeStatus(w io.Writer, status *client.Status) {
 	fmt.Fprintln(w, governance.DescribeProtection(status.Weakness))
 	fmt.Fprint(w, status.History)
 	if uncounted := status.Uncounted(); len(uncounted) > 0 && len(status.History.Lost) > 0 {
-		fmt.Fprintf(w, " Keep the data of %s: too damaged to be counted, it may still hold them.", strings.Join(uncounted, ", "))
+		fmt.Fprintf(w, " Keep the data of %s: it cannot all be read, and may still hold them.", strings.Join(uncounted, ", "))
 	}
 	fmt.Fprint(w, "\n\n")
 	fmt.Fprintln(w, "NODE\tOWNER\tROLE\tADDRESS\tCODE\tCOMMIT\tSTATE")

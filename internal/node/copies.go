@@ -12,6 +12,9 @@ import (
 func (s *session) checkHistory(causes *protocol.Causes) {
 	if wanted := s.transfers.Wanted(); len(wanted) > 0 {
 		causes.Add(protocol.CauseHistoryPartial, "it still lacks entries %s of the history, so remove no other node's data", copies.Describe(wanted))
+		if denied := s.data.Ledger.Denied(); denied > 0 {
+			causes.Add(protocol.CauseHistoryPartial, "it may not open %d of its packs, which its log names; let the node's user read them", denied)
+		}
 	} else if reason := s.transfers.Unsettled(); reason != "" {
 		causes.Add(protocol.CauseHistoryPartial, "%s, so remove no node's data", reason)
 	}
@@ -22,7 +25,7 @@ func (s *session) checkHistory(causes *protocol.Causes) {
 func (s *session) addHistory(status *protocol.Status) {
 	status.Holes, status.Accepted = s.transfers.Holes(), s.transfers.Accepted()
 	status.Whole, status.Checkable = len(s.transfers.Wanted()) == 0, s.transfers.Checkable()
-	status.Bucket = s.transfers.Bucket.Status()
+	status.Bucket, status.DeniedPacks = s.transfers.Bucket.Status(), s.data.Ledger.Denied()
 	if !s.register.Retired(status.Name) {
 		return
 	}

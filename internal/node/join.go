@@ -21,9 +21,11 @@ import (
 const settleTime = 2 * time.Second
 
 func (n *node) folder() datadir.Config {
+	options := n.Ledger
+	options.CanFetch = true
 	return datadir.Config{
 		FS: n.FS, Dir: n.home.DataDir, Genesis: n.home.Genesis, CacheBytes: n.home.Settings.CacheBytes, Log: n.Log,
-		Node: n.home.Settings.Name, Counter: n.counter, Ledger: n.Ledger,
+		Node: n.home.Settings.Name, Counter: n.counter, Ledger: options,
 	}
 }
 

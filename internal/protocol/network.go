@@ -107,6 +107,8 @@ type Status struct {
 	// Supports is the highest version of apply that its release can run.
 	Supports int    `json:"supports,omitempty"`
 	Causes   Causes `json:"causes,omitempty"` // all that is wrong with it
+	// DeniedPacks is how many packs it has no permission to open. They may hold what is in its Holes.
+	DeniedPacks int `json:"denied_packs,omitempty"`
 	// Checkable has, for retired nodes that it has asked for history, how many of their entries it can check against its tree.
 	Checkable map[string]uint64 `json:"checkable,omitempty"`
 	// Sets has the voters of the old and of the new set, while a change of nodes needs a majority of each.

@@ -47,6 +47,8 @@ type archive struct {
 	naming      sync.Mutex       // held while a file gets or loses its name
 	unnamedName func() uint64    // under naming
 	denied      map[string]error // under naming: the packs that the node may not open, by name
+	deniedCount atomic.Int64     // as of the last listing
+	canFetch    bool             // as in Options
 
 	bundles   [cachedBundles]atomic.Pointer[pack.Bundle]
 	pages     [cachedPages]atomic.Pointer[cachedPage] // by page
@@ -60,7 +62,7 @@ func newArchive(fs vfs.FS, dir string, options Options) *archive {
 		outline: outline{height: options.SegmentHeight, high: pack.Hashes{}, low: map[uint64]pack.Hashes{}},
 		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, writing: map[string]bool{}},
 		remotes: remotes{path: fs.PathJoin(fs.PathDir(dir), remoteName), packs: map[uint64]*remotePack{}},
-		handles: handles{fs: fs, open: map[*file]*handle{}}, denied: map[string]error{},
+		handles: handles{fs: fs, open: map[*file]*handle{}}, denied: map[string]error{}, canFetch: options.CanFetch,
 	}
 }
 

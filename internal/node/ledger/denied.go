@@ -30,8 +30,23 @@ func (a *archive) isDenied(f *file) bool {
 	return true
 }
 
+// countDenied forgets those that a sorted listing lacks.
+func (a *archive) countDenied(names []string) {
+	a.naming.Lock()
+	defer a.naming.Unlock()
+	maps.DeleteFunc(a.denied, func(name string, _ error) bool { _, there := slices.BinarySearch(names, name); return !there })
+	a.deniedCount.Store(int64(len(a.denied)))
+}
+
+// Denied returns how many packs the ledger may not open. What it lacks may be in those. It does not touch the disk.
+func (l *Ledger) Denied() int { return int(l.archive.deniedCount.Load()) }
+
 // checkDenied refuses a start at which such a pack would leave a hole that the base does not have. A lack of permission is no damage.
+// A node goes on, unless it can open none of several: its whole archive then has the wrong owner.
 func (a *archive) checkDenied() error {
+	if files, _ := a.catalog.counts(); a.canFetch && (files > 0 || len(a.denied) == 1) {
+		return nil
+	}
 	for _, name := range slices.Sorted(maps.Keys(a.denied)) {
 		span := a.parseName(name).span.clip(Span{End: a.size.Load()})
 		needed := without([]Span{span}, union(a.holes.list(), a.remotes.spans.list()))

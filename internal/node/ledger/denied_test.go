@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestAStartWithoutOnePackThatMayNotBeOpened(t *testing.T) {
@@ -18,18 +16,22 @@ func TestAStartWithoutOnePackThatMayNotBeOpened(t *testing.T) {
 	must(t, errors.Join(d.moveBase(), d.tidy()))
 	denied := d.packAt(0).path
 	must(t, d.Close())
-	known.Bug(t, "sto6-denied-pack-stops-start", func() error {
-		l, err := Open(errorfs.Wrap(d.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpOpen && op.Path == denied {
-				return syscall.EACCES
-			}
-			return nil
-		})), folder, Tiny())
-		if errors.Is(err, os.ErrPermission) {
-			return known.Symptom("the ledger does not open: %v", err)
-		} else if err != nil {
-			return err
+	fs, options := errorfs.Wrap(d.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && op.Path == denied {
+			return syscall.EACCES
 		}
-		return l.Close()
-	})
+		return nil
+	})), Tiny()
+	if _, err := Open(fs, folder, options); !errors.Is(err, os.ErrPermission) {
+		t.Fatalf("a tool takes the pack for lost: %v", err)
+	}
+	options.CanFetch = true
+	l, err := Open(fs, folder, options)
+	if must(t, err); l.Denied() != 1 || l.Whole() {
+		t.Errorf("it tells of %d such packs, and lacks %v", l.Denied(), l.Lacking())
+	}
+	must(t, l.Close())
+	if _, err := d.fs.Stat(denied); err != nil {
+		t.Error(err)
+	}
 }

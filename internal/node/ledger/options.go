@@ -11,6 +11,8 @@ import (
 type Options struct {
 	// Inline starts no goroutine: Write does the background work itself, so runs repeat exactly.
 	Inline bool
+	// CanFetch says that peers can replace a pack that may not be opened, so Open does without it. See Ledger.Denied.
+	CanFetch bool
 	// Log is told of damage and repair.
 	Log *slog.Logger
 

@@ -45,6 +45,7 @@ func (a *archive) list() (added []*file, err error) {
 		return nil, err
 	}
 	slices.Sort(names)
+	defer a.countDenied(names)
 	for _, name := range before {
 		if _, there := slices.BinarySearch(names, name); !there {
 			if _, err := a.notice(name); err != nil {

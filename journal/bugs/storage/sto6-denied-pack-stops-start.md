@@ -1,12 +1,16 @@
-# A pack that the node may not open can still stop its start
+# A pack that the node might not open stopped its start
 
-**Found by** an independent test of the fixes to storage, by a model. **It is open.**
+**Found by** an independent test of the fixes to storage, by a model.
 
-**How it shows.** While a node is stopped, root replaces one of its packs by a copy that only root may read. The node exits with "permission denied" and the file's name. Had the pack been deleted, it would start and fetch it.
+**How it showed.** While a node was stopped, root replaced one of its packs by a copy that only root may read. The node exited with "permission denied". Had the pack been deleted, it would have started and fetched it.
 
-**Cause.** [An earlier fix](lead4-root-copied-pack-stops-next-start.md) refuses a start at which such a pack would leave a new hole. The log and the manual said that the node does without the pack. Both are now true.
+**Cause.** [An earlier fix](lead4-root-copied-pack-stops-next-start.md) refused a start at which such a pack would leave a new hole, so that nobody would take it for lost.
 
-**Why it is open.** The refusal could be kept for an archive of which no pack can be opened. But every tool that opens a ledger would then take an unreadable pack for a lost one, though one `chown` brings it back.
-That needs a kind of hole that is unknown and not absent, and was not tried.
+**Fix.** The node starts, and fetches the range. Its status counts such packs as `denied_packs`. While any node has one, `status` says to keep that node's data if a range seems lost, and a vote to accept a loss is refused without `--anyway`.
+Tools that have no peers still refuse to open the ledger, and so does a node that can open none of several packs, whose whole archive has the wrong owner.
 
-**Test.** `TestAStartWithoutOnePackThatMayNotBeOpened` is the expected failure.
+**Where else.** Once the node has recorded the hole, a recovery's pool opens the ledger too. It now notes such packs among the source's troubles.
+
+**Tests.** `TestAStartWithoutOnePackThatMayNotBeOpened` had the expected failure. It now opens the ledger as a node does, and as a tool does. The test of the guard on votes has a new case.
+
+**Cost.** A spare pack that may not be opened also holds up a vote on a loss.

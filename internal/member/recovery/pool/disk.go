@@ -24,7 +24,9 @@ func (p *Pool) openLogs(source *Source, standIn string, counted platform.Stamp) 
 		p.closers = append(p.closers, l.Close)
 		var log *Log
 		log, err = ledgerLog(source, l)
-		logs = append(logs, log)
+		if logs = append(logs, log); l.Denied() > 0 && !l.Whole() {
+			source.Note(errors.New("some of its packs may not be opened: let this user read them"))
+		}
 		if counted.Sync > 0 && l.Stamp().Start == counted.Start && !l.Stamp().Before(counted) {
 			remains.OpenEnd = nil // The node has signed nothing past its last sound frame, so a crash has torn the next.
 		}
