@@ -8,12 +8,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/audit"
@@ -43,26 +45,29 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 			return nil, wrongCall("say which ledger you trust with --genesis FILE")
 		}
 		isNamed := cmd.Flags().Changed("as")
-		if err := checkProfile(a.as, isNamed); err != nil {
+		if err := a.profileDisk().Do(func() error { return checkProfile(a.as, isNamed) }); err != nil {
 			return nil, err
 		}
-		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
+		genesis, err := a.readGenesis(*path)
 		if err != nil {
 			return nil, noVerdict(unreadableIsWrongCall(err))
 		}
 		hasProfile := a.as != "" // of this ledger, for all that is known
 		if hasProfile && *path != "" {
-			own, err := governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile))
-			if hasProfile = err != nil || own.ID() == genesis.ID(); isNamed && (err != nil || !hasProfile) {
+			own, err := a.readGenesis("")
+			if errors.Is(err, door.ErrGivenUp) {
+				return nil, err
+			} else if hasProfile = err != nil || own.ID() == genesis.ID(); isNamed && (err != nil || !hasProfile) {
 				return nil, wrongCall("--as %s is no profile of the ledger that --genesis names", a.as)
 			}
 		}
 		t := &trusted{Genesis: genesis}
 		if *order != "" {
 			if _, t.trust, err = readOrder(*order, genesis, *fingerprint); err == nil && hasProfile {
-				_, err = installed.Has(a.as, genesis, t.trust) // An earlier order must not hide the profile's.
+				// An earlier order must not hide the profile's.
+				_, err = door.Read(a.profileDisk(), func() (bool, error) { return installed.Has(a.as, genesis, t.trust) })
 			}
-		} else if t.trust, err = installed.Trust(a.as, genesis); *path != "" && !isNamed && errors.Is(err, receipt.ErrOtherLedger) {
+		} else if t.trust, err = a.installedTrust(genesis); *path != "" && !isNamed && errors.Is(err, receipt.ErrOtherLedger) {
 			t.trust, err = installed.Founding(genesis)
 		}
 		if err != nil {
@@ -70,6 +75,25 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 		}
 		return t, nil
 	}
+}
+
+// profileDisk bounds a command's own use of the profile's files, as the SDK does its own.
+func (a *app) profileDisk() door.Limit {
+	return door.Limit{Dir: a.as, Patience: max(a.timeout, 10*time.Second)}
+}
+
+// readGenesis reads the profile's genesis, unless a path is given.
+func (a *app) readGenesis(path string) (*governance.Genesis, error) {
+	if path != "" {
+		return governance.ReadGenesis(path)
+	}
+	return door.Read(a.profileDisk(), func() (*governance.Genesis, error) {
+		return governance.ReadGenesis(filepath.Join(a.as, client.GenesisFile))
+	})
+}
+
+func (a *app) installedTrust(genesis *governance.Genesis) (*receipt.Trust, error) {
+	return door.Read(a.profileDisk(), func() (*receipt.Trust, error) { return installed.Trust(a.as, genesis) })
 }
 
 // checkProfile refuses a profile that is not there. It may hold a recovery order, without which void evidence is valid.

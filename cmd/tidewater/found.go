@@ -180,7 +180,7 @@ founding nodes may have gone. It is safe to repeat.`,
 			return err
 		}
 		if a.as != "" {
-			if err := founding.InstallInProfile(genesis, a.as, *seeds...); err != nil {
+			if err := a.profileDisk().Do(func() error { return founding.InstallInProfile(genesis, a.as, *seeds...) }); err != nil {
 				return err
 			}
 		}

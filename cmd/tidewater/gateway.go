@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/gateway"
 )
@@ -78,7 +79,7 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 		}
 	}
 	folder := cmp.Or(f.tokens, filepath.Join(profile.Dir, tokenFolder))
-	tokens, err := gateway.LoadTokens(folder, f.governance)
+	tokens, err := door.Read(a.profileDisk(), func() (gateway.Tokens, error) { return gateway.LoadTokens(folder, f.governance) })
 	if err != nil {
 		return wrongCall("%w", err)
 	}

@@ -16,15 +16,14 @@ func (a *app) tokenCommand() *cobra.Command {
 	given := cmd.PersistentFlags().String("tokens", "", tokensUsage)
 	inFolder := func(run func(tokens *gateway.NamedTokens, args []string) error) runFunc {
 		return func(_ *cobra.Command, args []string) error {
-			folder := *given
-			if folder == "" {
-				profile, err := a.profile()
-				if err != nil {
-					return err
-				}
-				folder = filepath.Join(profile, tokenFolder)
+			if *given != "" {
+				return run(gateway.NamedTokensIn(*given), args)
 			}
-			return run(gateway.NamedTokensIn(folder), args)
+			profile, err := a.profile()
+			if err != nil {
+				return err
+			}
+			return a.profileDisk().Do(func() error { return run(gateway.NamedTokensIn(filepath.Join(profile, tokenFolder)), args) })
 		}
 	}
 	add := &cobra.Command{
@@ -54,7 +53,9 @@ func (a *app) addToken(cmd *cobra.Command) func(*gateway.NamedTokens, []string) 
 			return err
 		}
 		if token.Name = args[0]; token.Profile != "" {
-			if _, err = client.LoadProfile(token.Profile); err != nil {
+			if _, err = client.LoadProfileWith(token.Profile, client.Options{Timeout: a.timeout}); client.ResultOf(err) == client.NotNow {
+				return err
+			} else if err != nil {
 				return wrongCall("--profile: %w", err)
 			}
 			if token.Profile, err = filepath.Abs(token.Profile); err != nil {

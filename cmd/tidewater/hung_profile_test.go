@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // hungProfile returns a folder in which a pipe takes a file's place, and hangs for a time as a share does.
@@ -57,17 +56,8 @@ func TestCommandsGiveUpOnAProfileThatHangs(t *testing.T) {
 
 func TestVerifyGivesUpOnAProfileThatHangs(t *testing.T) {
 	t.Parallel()
-	const hangs = 12 * time.Second
-	begun := time.Now()
-	read := (&app{as: hungProfile(t, client.GenesisFile, hangs), timeout: time.Second}).genesisFlag(&cobra.Command{})
-	known.Bug(t, "profile-files-read-without-bound", func() error {
-		switch _, err := read(); {
-		case exitStatus(err) == exitNotNow:
-			return nil
-		case time.Since(begun) >= hangs:
-			return known.Symptom("it waited %v, until the disk answered", hangs)
-		default:
-			return err
-		}
-	})
+	read := (&app{as: hungProfile(t, client.GenesisFile, time.Minute), timeout: time.Second}).genesisFlag(&cobra.Command{})
+	if _, err := read(); exitStatus(err) != exitNotNow {
+		t.Errorf("it gives %v", err)
+	}
 }

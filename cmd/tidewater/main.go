@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
@@ -132,6 +133,8 @@ var wrongPaths = []syscall.Errno{syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST
 func exitStatus(err error) int {
 	var chosen exitError
 	switch {
+	case errors.Is(err, door.ErrGivenUp):
+		return exitNotNow
 	case errors.As(err, &chosen):
 		return chosen.status
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):

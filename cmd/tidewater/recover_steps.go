@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
@@ -137,7 +139,7 @@ signature declares that none of your old nodes will ever sign again, so it erase
 		if err := cmp.Or(checkOutput(summary.File, nil), tryOutput(summary.File)); err != nil {
 			return wrongCall("nothing was signed or changed: %w", err)
 		}
-		signature, err := signer.Sign(plan)
+		signature, err := door.Read(a.signingDisk(), func() (*recovery.Signature, error) { return signer.Sign(plan) })
 		if err != nil {
 			return err
 		}
@@ -160,7 +162,7 @@ func (a *app) reviewPlan(ctx context.Context, path string, signer *recovery.Sign
 	if signer.Profile, err = a.loadProfileWith(client.Options{Governing: true}); err != nil {
 		return nil, nil, err
 	}
-	if signer.Genesis, err = governance.ReadGenesis(filepath.Join(dir, client.GenesisFile)); err != nil {
+	if signer.Genesis, err = a.readGenesis(""); err != nil {
 		return nil, nil, err
 	}
 	plan, err := readNamed(path, recovery.ParsePlan)
@@ -168,8 +170,20 @@ func (a *app) reviewPlan(ctx context.Context, path string, signer *recovery.Sign
 		return nil, nil, err
 	}
 	signer.Now = entry.TimeOf(time.Now())
-	objections, err := signer.Review(ctx, plan)
-	return plan, objections, err
+	var objections []recovery.Objection
+	probe := func() error { _, err := os.ReadDir(dir); return err }
+	review := func(ctx context.Context) (err error) { objections, err = signer.Review(ctx, plan); return err }
+	if err := a.profileDisk().While(ctx, probe, review); err != nil {
+		return nil, nil, err
+	}
+	return plan, objections, nil
+}
+
+// signingDisk leaves time for an HSM, and for ending the old nodes.
+func (a *app) signingDisk() door.Limit {
+	limit := a.profileDisk()
+	limit.Patience = max(limit.Patience, 2*time.Minute)
+	return limit
 }
 
 func (a *app) orderRecoveryCommand() *cobra.Command {
@@ -219,7 +233,7 @@ on, recounts the order, and fills the node's data folder. A node that joins late
 		if a.as == "" && (len(in.Nodes) == 0 || *genesis == "") {
 			return wrongCall("say where to install it: with --as PROFILE, or with --node FOLDER and --genesis FILE")
 		}
-		if in.Genesis, err = governance.ReadGenesis(cmp.Or(*genesis, filepath.Join(a.as, client.GenesisFile))); err != nil {
+		if in.Genesis, err = a.readGenesis(*genesis); err != nil {
 			return err
 		}
 		if *fingerprint == "" {
@@ -240,7 +254,7 @@ on, recounts the order, and fills the node's data folder. A node that joins late
 // signedFingerprint returns that of the last plan which the profile has signed.
 func (a *app) signedFingerprint() (string, error) {
 	if a.as != "" {
-		if signed, err := recovery.LastSigned(a.as); err != nil {
+		if signed, err := door.Read(a.profileDisk(), func() (*recovery.Plan, error) { return recovery.LastSigned(a.as) }); err != nil {
 			return "", err
 		} else if signed != nil {
 			return signed.Fingerprint(), nil
@@ -252,9 +266,16 @@ func (a *app) signedFingerprint() (string, error) {
 func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) error {
 	told := client.Recovery{Position: installed.Position(in.Trust)}
 	if a.as != "" {
-		in.Profiles = []string{a.as}
-		if before, err := installed.Trust(a.as, in.Genesis); err == nil && before.Fingerprint() != in.Trust.Fingerprint() { // Run reports an error.
-			told, _ = client.JudgeSession(&client.Profile{Dir: a.as}, before, in.Trust.Orders()) // One that cannot be read is in doubt.
+		in.Profiles, in.Patience = []string{a.as}, a.profileDisk().Patience
+		before, err := a.installedTrust(in.Genesis)
+		if err == nil && before.Fingerprint() != in.Trust.Fingerprint() {
+			told, err = door.Read(a.profileDisk(), func() (client.Recovery, error) {
+				told, _ := client.JudgeSession(&client.Profile{Dir: a.as}, before, in.Trust.Orders()) // One that cannot be read is in doubt.
+				return told, nil
+			})
+		}
+		if errors.Is(err, door.ErrGivenUp) { // Run reports any other error.
+			return err
 		}
 	}
 	roles, err := in.Run(ctx)

@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery/basefile"
@@ -32,10 +34,11 @@ type Installation struct {
 	Order   *receipt.Order
 	Trust   *receipt.Trust // that Order.Verify has given
 
-	Profiles, Nodes []string // folders
-	Base            string   // the file of the base, which only the order's new voters need
-	Scratch         string   // where to keep the ledger's state while the base is checked; the default is the system's temporary folder
-	Progress        Progress // may be nil
+	Profiles, Nodes []string      // folders
+	Base            string        // the file of the base, which only the order's new voters need
+	Scratch         string        // where to keep the ledger's state while the base is checked; the default is the system's temporary folder
+	Progress        Progress      // may be nil
+	Patience        time.Duration // for each use of a profile's disk; 0 sets no limit
 }
 
 // Role is what an order makes of a node.
@@ -55,10 +58,13 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 	}
 	roles, founders := map[string]Role{}, []*nodedir.Node{}
 	for _, dir := range in.Profiles {
-		if _, err := client.LoadGoverningProfile(dir); err != nil {
-			return nil, err
-		}
-		if _, err := in.has(dir); err != nil {
+		err := in.diskOf(dir).Do(func() (err error) {
+			if _, err = client.LoadGoverningProfile(dir); err == nil {
+				_, err = in.has(dir)
+			}
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -83,14 +89,25 @@ func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
 		return nil, err
 	}
 	for _, dir := range slices.Concat(in.Profiles, in.Nodes) {
-		if err := founding.WriteGenesis(in.Genesis, filepath.Join(dir, nodedir.GenesisFile)); err != nil {
-			return nil, err
-		}
-		if err := installed.Store(dir, in.Genesis, in.Order); err != nil {
+		if err := in.diskOf(dir).Do(func() error { return in.store(dir) }); err != nil {
 			return nil, err
 		}
 	}
 	return roles, nil
+}
+
+func (in *Installation) diskOf(dir string) door.Limit {
+	if in.Patience == 0 || !slices.Contains(in.Profiles, dir) {
+		return door.Limit{}
+	}
+	return door.Limit{Dir: dir, Patience: in.Patience}
+}
+
+func (in *Installation) store(dir string) error {
+	if err := founding.WriteGenesis(in.Genesis, filepath.Join(dir, nodedir.GenesisFile)); err != nil {
+		return err
+	}
+	return installed.Store(dir, in.Genesis, in.Order)
 }
 
 // has tells whether a folder has the order already, and refuses one that may not get it.

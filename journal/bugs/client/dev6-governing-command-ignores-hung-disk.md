@@ -12,7 +12,7 @@ A bound alone would have given two wrong answers. Any error of that load counted
 A fixed bound inside `LoadProfile` was rejected, since no `--timeout` could then have helped a slow disk.
 
 **Where else.** `draft sign`, `node sign`, `found sign` and the review of a recovery plan loaded the profile likewise, and have the same bound now.
-Commands that read or edit a profile's other files themselves [still wait](profile-files-read-without-bound.md).
+Commands that read or edit a profile's other files themselves [got their bound later](profile-files-read-without-bound.md).
 
 **Test.** `TestCommandsGiveUpOnAProfileThatHangs` puts a pipe in place of the settings. On the old code four of its five commands hung until the pipe was freed.
 The tester's script, with real nodes and a FUSE share, holds now, and so does its control.

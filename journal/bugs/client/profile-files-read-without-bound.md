@@ -1,12 +1,16 @@
-# Commands that read a profile's files themselves wait while its disk hangs
+# Commands that read a profile's files themselves waited while its disk hung
 
-**Found by** a reading of the commands, during [the fix for those that govern](dev6-governing-command-ignores-hung-disk.md). **It is open.**
+**Found by** a reading of the commands by a model, during [the fix for those that govern](dev6-governing-command-ignores-hung-disk.md).
 
-**How it shows.** `verify --as` says nothing until the disk answers, whatever `--timeout` is. Nothing is lost, and no answer is wrong.
+**How it showed.** `verify --as` said nothing until the disk answered, whatever `--timeout` was.
 
-**Cause.** `genesisFlag` reads the genesis and the recovery order with plain calls. By the code, `audit`, `blame`, `consistency`, `receipt` and `recover` share that.
-Commands that edit the folder, such as `found install`, have no bound either.
+**Cause.** Only the SDK bounded its use of a profile. The commands read the genesis and the recovery order with plain calls.
 
-**Why it is open.** No fix has been tried. Loading the profile first would notice a disk that already hangs, but would make a verifier read private keys. The SDK's bound should move where the commands can use it.
+**Fix.** Those uses go through `door.Limit`, and end with status 3 after `--timeout`, and at least 10 s. Files that the user names may be pipes, and have no limit.
 
-**Test.** `TestVerifyGivesUpOnAProfileThatHangs`, with the expected failure `profile-files-read-without-bound`.
+**Where else.** I went through each use of `--as` in the commands. `found install`, `gateway token`, the gateway's start and `recover install` have the limit too.
+The review in `recover sign` reads the profile amid hours of other work, so it lists the folder each second, and gives up if that hangs. The signing itself may take two minutes, since it also waits for an HSM.
+
+**Tests.** `TestVerifyGivesUpOnAProfileThatHangs` had the expected failure. `TestALongTaskGoesOnOnlyWhileItsDiskAnswers` has the review's watch.
+
+**Cost.** A profile whose disk takes over 10 s needs a longer `--timeout`.
