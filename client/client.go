@@ -109,7 +109,8 @@ type Client struct {
 	boxes      sync.Pool // of remindedBox
 	session    session.Session
 	disk       profileDisk
-	tended     chan struct{} // closed when tendProfile has ended; nil if there is no folder
+	tended     chan struct{}                 // closed when tendProfile has ended; nil if there is no folder
+	forkSought atomic.Pointer[chan struct{}] // closed when the latest seekFork has ended
 	life       context.Context
 	end        context.CancelFunc
 	background sync.WaitGroup
@@ -186,6 +187,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if profile.Dir != "" {
 		c.tended = make(chan struct{})
 		go c.tendProfile()
+		c.seekFork(trust)
 	}
 	return c, nil
 }
@@ -194,6 +196,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 // It waits for callbacks of Submit, so they must not call it.
 func (c *Client) Close() (err error) {
 	c.closing.Do(func() {
+		c.awaitForkSought()
 		c.end()
 		c.writer.stop()
 		c.network.stop()

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
+	"tidewater.example/tidewater/receipt"
 )
 
 // pipeFive hands five events to a reader that has marked only the first. It returns the feed and its cursor's file.
@@ -91,21 +95,29 @@ func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
 }
 
 func TestAClosedSessionOnTheShorterSideOfAForkThatWasGivenUp(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		f := newFakes(t)
-		c := f.open(t.TempDir(), client.Options{})
-		for i := range 3 {
-			save(t, c, record(i))
-		}
-		_ = c.Close()
-		known.Bug(t, "install-misses-dropped-fork", func() error {
-			told, err := client.JudgeSession(c.Profile(), c.Order(), f.recoverBeside(4, 12, 12).Orders())
-			if err == nil && !told.PastBase {
-				return known.Symptom("the session is not told that it has seen void entries")
+	for shared, want := range map[uint64][]client.Recovery{4: {{Position: 12, PastBase: true}}, 8: nil} {
+		bubble.Run(t, func(t *testing.T) {
+			f, dir := newFakes(t), t.TempDir()
+			c := f.open(dir, client.Options{})
+			for i := range 3 {
+				save(t, c, record(i))
 			}
-			return err
+			_ = c.Close()
+			same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
+			trust := f.recoverBeside(shared, 12, 12, same.Encode()...)
+			if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
+				t.Fatal(err)
+			}
+			var told []client.Recovery
+			for range 2 {
+				c = f.open(dir, client.Options{Recovered: func(r client.Recovery) { told = append(told, r) }})
+				must(c.Receipt(t.Context(), 1))
+				if _ = c.Close(); !slices.Equal(told, want) {
+					t.Errorf("a session that shares %d of its 8 entries with the base is told %+v", shared, told)
+				}
+			}
 		})
-	})
+	}
 }
 
 func TestAReaderOfAForkWhoseSidesAreEquallyLong(t *testing.T) {
@@ -135,16 +147,20 @@ func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
 		for i := range 5 {
 			save(t, c, record(10+i))
 		}
-		known.Bug(t, "old-pipes-mark-skips-new-events", func() error {
-			if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
-				return err
+		for range 2 {
+			if err := openPiped(t, c, cursor).CatchUp(t.Context()); !strings.Contains(fmt.Sprint(err), "from position 4 on") {
+				t.Errorf("the feed does not tell of void events: %v", err)
 			}
-			if err := feed.Done(cursor, 10); openPiped(t, c, cursor).Next() > 4 {
-				return known.Symptom("the mark of a void event moves the cursor past new events that nobody has handled")
-			} else if !errors.Is(err, feed.ErrAmbiguousMark) {
-				return err
-			}
-			return nil
-		})
+		}
+		if err := errors.Join(os.WriteFile(cursor, []byte(c.CursorAt(client.Query{From: 3})), 0o600), openPiped(t, c, cursor).CatchUp(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		if err := feed.Done(cursor, 10); !errors.Is(err, feed.ErrAmbiguousMark) || openPiped(t, c, cursor).Next() != 3 {
+			t.Errorf("the mark of a void event moves the cursor past new events that nobody has handled (%v)", err)
+		}
+		err := errors.Join(os.Remove(cursor+".unknown"), openPiped(t, c, cursor).CatchUp(t.Context()), feed.Done(cursor, 10))
+		if err != nil || openPiped(t, c, cursor).Next() != 11 {
+			t.Errorf("the feed does not go on once its reader has dealt with that (%v)", err)
+		}
 	})
 }

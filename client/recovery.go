@@ -16,7 +16,7 @@ import (
 const orderPoll = 250 * time.Millisecond
 
 // Recovery is what a client tells when it has taken up a recovery order. It tells a second time, with PastBase, if the new
-// nodes then show that the session was on the side of a fork that the order has given up.
+// nodes then show that the session was on the side of a fork that the order has given up. If no client ran then, the profile's next one tells that.
 type Recovery struct {
 	// Position is that of the order. The entries before it stand, and all later positions are given out anew.
 	Position uint64
@@ -103,26 +103,8 @@ func (c *Client) takeUp(trust *receipt.Trust) {
 		standing, _ := installed.EraOf(trust).Judge(installed.Place{Era: before, Size: size, Seen: seen})
 		told.note(standing)
 		c.options.Recovered(told)
-		// Judge takes for granted that the history had no fork. Only a checkpoint that it holds to be kept can show one.
-		standing, _ = installed.EraOf(trust).Judge(installed.Place{Era: before, Size: seen.Size, Seen: seen})
-		if !told.PastBase && standing == receipt.Stands && min(size, seen.Size) > 1 && c.network.enter() {
-			go func() {
-				defer c.background.Done()
-				c.tellOfFork(trust, seen)
-			}()
-		}
-	}
-}
-
-// tellOfFork asks the new nodes, until they answer, whether their history has a checkpoint that the session had seen.
-func (c *Client) tellOfFork(trust *receipt.Trust, seen merkle.Prefix) {
-	for c.Order() == trust {
-		lacks, err := c.historyLacks(c.life, seen)
-		if lacks && c.Order() == trust {
-			c.options.Recovered(Recovery{Position: installed.Position(trust), PastBase: true})
-		}
-		if err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
-			return
+		if !told.PastBase && size > 1 {
+			c.seekFork(trust)
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 func (f *fakes) recoverFrom(size uint64) *receipt.Trust { return f.recoverBeside(size, size, size) }
 
 // recoverBeside is recoverFrom for a base that shares only some entries with the ledger, and may have a tail.
-func (f *fakes) recoverBeside(shared, certified, size uint64) *receipt.Trust {
+func (f *fakes) recoverBeside(shared, certified, size uint64, details ...byte) *receipt.Trust {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	kept, id := f.entries[:shared], f.Genesis.ID()
@@ -35,7 +35,7 @@ func (f *fakes) recoverBeside(shared, certified, size uint64) *receipt.Trust {
 	f.set.Number++
 	checkpoints := slices.Compact([]merkle.Prefix{{Size: certified, Root: must(merkle.Root(&f.tree, certified))}, {Size: size, Root: f.tree.Root()}})
 	base := entry.Base{Size: size, Edge: must(merkle.EdgeAt(&f.tree, size)).Hashes(), Checkpoints: checkpoints}
-	o := &entry.Order{Plan: entry.Plan{Base: base, Lineage: entry.HashLinks(nil), Time: f.now(), Set: f.set, Needs: len(f.Members)}}
+	o := &entry.Order{Plan: entry.Plan{Base: base, Lineage: entry.HashLinks(nil), Time: f.now(), Set: f.set, Needs: len(f.Members), Details: details}}
 	for _, m := range f.Members {
 		o.Electors = append(o.Electors, entry.Elector{Name: m.Name, Key: m.GovernanceKey})
 	}

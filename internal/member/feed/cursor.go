@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -81,7 +82,7 @@ func Done(path string, position uint64) error {
 			return cursorError(path, fmt.Errorf("the feed has not given position %d since the ledger was recovered; if you got it before, it is void", position))
 		}
 		at = place{position, limit.feed}
-		if err := checkNotVoid(path, at); err != nil {
+		if err := cmp.Or(checkNoUnknownReader(path), checkNotVoid(path, at)); err != nil {
 			return err
 		}
 	}

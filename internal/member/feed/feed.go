@@ -20,10 +20,12 @@ type Reader struct {
 	// KeepCursor leaves the cursor's file to Done or StoreCursor, for a Handle that does not finish with the events.
 	KeepCursor bool
 
-	client *client.Client
-	query  client.Query // From is the first position not yet handled
-	path   string
-	given  given
+	client     *client.Client
+	query      client.Query // From is the first position not yet handled
+	path       string
+	given      given
+	unrecorded *place // as noteUnrecorded has stored it
+	settles    bool   // it has an Output, so nobody else marks its events
 }
 
 // Open returns a reader that starts at the cursor in a file, or at query.From if there is no such file
@@ -41,6 +43,9 @@ func Open(ctx context.Context, c *client.Client, query client.Query, path string
 	// With the network down this cannot tell, and reading checks again.
 	if err := c.CheckStart(ctx, r.query); client.ResultOf(err) == client.Refused {
 		return nil, err
+	}
+	if r.unrecorded != nil { // The cursor stays in its era, so that every start is refused alike.
+		return r, nil
 	}
 	err := r.noteGiven(r.query.From)
 	if err == nil {
@@ -60,6 +65,9 @@ func (r *Reader) resume(query client.Query) error {
 		return err
 	}
 	at, _ := parsePlace(cursor)
+	if err := r.noteUnrecorded(at); err != nil {
+		return err
+	}
 	if r.query, err = r.client.Resume(query, cursor); err == nil {
 		r.given, err = loadGiven(r.path, at)
 	}
@@ -152,6 +160,9 @@ func (p page) decoded() page {
 }
 
 func (r *Reader) read(ctx context.Context, fetch func(context.Context, client.Query) spans) error {
+	if err := r.checkRecorded(); err != nil {
+		return err
+	}
 	fetching, stop := context.WithCancel(ctx)
 	defer stop()
 	fetched, era := fetch(fetching, r.query), r.era()

@@ -55,6 +55,7 @@ func CanSettle(out *os.File) bool {
 // Output prepares a file that CanSettle. If that was emptied since the last run, it sets the reader back to the first event that the
 // file held, and tells report so.
 func (r *Reader) Output(out *os.File, report func(error)) (*Output, error) {
+	r.settles = true
 	info, err := out.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return &Output{out: out}, err

@@ -8,7 +8,7 @@
 
 **Fix.** `recover sign` compares the two roots.
 
-**What stays.** `recover install` [still says nothing](reader-of-dropped-fork-misled.md).
+**Fixed later.** [A profile that does not sign](install-misses-dropped-fork.md).
 
 **Test.** `TestASignerFindsItsSessionOnTheShortSideOfAFork` failed on the old code.
 

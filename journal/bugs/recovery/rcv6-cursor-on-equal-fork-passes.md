@@ -8,7 +8,7 @@
 
 **Fix.** It now asks unless the two are the very same checkpoint.
 
-**Looked at too.** A running session already asks at that size. `recover install` does not, which is part of `install-misses-dropped-fork`.
+**Looked at too.** A running session already asks at that size. A closed one [came later](install-misses-dropped-fork.md).
 
 **Test.** `TestAReaderOfAForkWhoseSidesAreEquallyLong` failed on the old code.
 

@@ -9,8 +9,10 @@
 **Fixed for a running client on the shorter side.** After it has taken up the order, it asks the new nodes for a proof of the checkpoint that it had seen. If the roots differ, it calls `Options.Recovered` again.
 That costs one receipt. The case "on a fork" of `TestACursorGoesOnOnlyIfItsEntriesAreKept` had pinned the silence, and now demands the warning.
 
-**What stays open.** Each has an expected failure in `client/cursor_advice_test.go`.
+A profile with no running client [is told at its next connection](install-misses-dropped-fork.md).
 
-- The longer side (`reader-of-dropped-fork-misled`). The profile's one root lies past the base, where an ordinary loss differs too. To keep the tree's edge, or older roots, would show only forks that began before the last of those.
-  To undo from there in every case would burden each reader after any ordinary loss. I weighed these, and built none.
-- A profile with no running client (`install-misses-dropped-fork`). `recover install` asks no node, and a profile needs no base. `recover sign` does tell a signer.
+**What stays open** is the longer side (`reader-of-dropped-fork-misled`), with its expected failure in `client/cursor_advice_test.go`.
+The profile's one root lies past the base, where an ordinary loss differs too, and no node has the entries that would tie it to the base. So nothing that is stored tells the two cases apart.
+
+**A failed attempt.** I made the client answer "cannot tell" for every such root. That ended the expected failure, but each reader past the base of an ordinary recovery was then told to undo its whole history.
+Two tests of the ordinary case failed for that, and I took it out. Older roots in the profile would help only a reader that had seen one between the fork and the base's end. I did not build that.

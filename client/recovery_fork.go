@@ -1,0 +1,76 @@
+package client
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/receipt"
+)
+
+// An order does not say whether the history had forked. So a profile asks the new nodes for the checkpoints that it had seen
+// before, and notes in an empty file that it has their answer. Until then, each of its clients asks again.
+
+// forkPatience is how long Close waits for that answer, so that a short command gets it too.
+const forkPatience = 2 * time.Second
+
+// seekFork calls Options.Recovered in the background if the session was on a side of a fork that the orders have given up.
+func (c *Client) seekFork(trust *receipt.Trust) {
+	if c.options.Recovered == nil || trust.Order() == nil || !c.network.enter() {
+		return
+	}
+	done := make(chan struct{})
+	c.forkSought.Store(&done)
+	go func() {
+		defer c.background.Done()
+		defer close(done)
+		for c.Order() == trust {
+			if err := c.tellOfFork(trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
+				return
+			}
+		}
+	}()
+}
+
+func (c *Client) tellOfFork(trust *receipt.Trust) error {
+	present, asked := installed.EraOf(trust), false
+	note := c.profile.path("compared-" + present.Name())
+	if c.profile.Dir != "" {
+		if _, err := onDisk(c.life, c.disk, func() (os.FileInfo, error) { return os.Stat(note) }); err == nil {
+			return nil
+		}
+	}
+	for steps, next := range present {
+		then := present[:steps]
+		seen, err := c.seen(c.life, then.Name())
+		if err != nil {
+			return err
+		}
+		standing, _ := present.Judge(installed.Place{Era: then, Size: seen.Size, Seen: seen})
+		if standing != receipt.Stands || seen.Size <= 1 || slices.Contains(next.Base.Checkpoints, seen) {
+			continue // The order itself has settled it.
+		}
+		lacks, err := c.historyLacks(c.life, seen)
+		if asked = true; err != nil || c.Order() != trust {
+			return err
+		} else if lacks {
+			c.options.Recovered(Recovery{Position: installed.Position(trust), PastBase: true})
+			break
+		}
+	}
+	if asked && !c.options.Ephemeral { // Without the note, the next client only asks again.
+		_, _ = onDisk(c.life, c.disk, func() (bool, error) { return true, os.WriteFile(note, nil, 0o644) })
+	}
+	return nil
+}
+
+// awaitForkSought waits only if the new nodes have answered something else.
+func (c *Client) awaitForkSought() {
+	if done := c.forkSought.Load(); done != nil && c.verifier.LargestOf(era(c.Order())).Size > 0 {
+		select {
+		case <-*done:
+		case <-time.After(forkPatience):
+		}
+	}
+}
