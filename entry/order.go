@@ -36,6 +36,11 @@ func (b Base) Unlisted() uint64 {
 	return 0
 }
 
+// IsPastList tells whether a size lies within the base, and past the last checkpoint for which the order had room.
+func (b Base) IsPastList(size uint64) bool {
+	return b.Checkpoints[len(b.Checkpoints)-1].Size < size && size <= b.Size
+}
+
 // Listed returns the checkpoints without the mark.
 func (b Base) Listed() []merkle.Prefix {
 	if b.Unlisted() > 0 {

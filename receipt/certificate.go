@@ -20,7 +20,7 @@ var (
 )
 
 // CheckCertificate checks that c proves a commit. It returns ErrUnknownSet if c may be valid under
-// a longer lineage. One from before a recovery passes unless the order shows it to be void, so ask Standing too.
+// a longer lineage. One from before a recovery passes unless it is *Void or *Unsettled, so ask Standing too.
 func (t *Trust) CheckCertificate(c *entry.Certificate) error {
 	return t.CheckCertificateWith(standardChecker, c)
 }
@@ -37,8 +37,8 @@ func (t *Trust) CheckCertificateWith(check Checker, c *entry.Certificate) error 
 	if newest > 0 && c.Size <= links[newest-1].Position {
 		return fmt.Errorf("%w: set %d began at position %d, but signed size %d", ErrOutOfRange, newest, links[newest-1].Position, c.Size)
 	}
-	if o := t.orderAfter(newest); standingUnder(o, c.Checkpoint, 0) == IsVoid {
-		return cmp.Or(CheckSignaturesWith(check, t.id, c, sets...), error(&Void{Order: o, Checkpoint: c.Checkpoint, Signers: signersOf(c, sets)}))
+	if refusal := refusalBy(t.orderAfter(newest), c, sets); refusal != nil {
+		return cmp.Or(CheckSignaturesWith(check, t.id, c, sets...), refusal)
 	}
 	if newest < uint64(len(links)) && c.Size > links[newest].Position {
 		return fmt.Errorf("%w: set %d was replaced at position %d, but signed size %d", ErrOutOfRange, newest, links[newest].Position, c.Size)

@@ -125,6 +125,10 @@ func (s *story) recoveryScenarios() []scenario {
 		{name: "before-mark-dated-after-order", reason: "void", order: longOrder, receipt: fromBackup(long, s.early.Size, 1000, 1)},
 		{name: "beside-checkpoint-after-mark", reason: "void", order: longOrder, receipt: fromBackup(long, marked.Size, 0, 1)},
 		{name: "in-unlisted-tail", reason: "needs-receipt", order: cutOrder, receipt: long.receipt(marked.Size-2, marked).Marshal()},
+		{
+			name: "anchor-in-unlisted-tail", reason: "needs-receipt", order: cutOrder,
+			receipt: long.receipt(unlisted.Size-2, unlisted).Marshal(), anchor: long.receipt(marked.Size-2, marked).Anchor(),
+		},
 		{name: "beside-unlisted-tail", reason: "needs-receipt", order: cutOrder, receipt: fromBackup(long, marked.Size, 0, 1)},
 		{name: "beside-unlisted-tail-dated-after-order", reason: "void", order: cutOrder, receipt: fromBackup(long, marked.Size, 1000, 1)},
 		{name: "from-backup-dated-after-order", reason: "void", order: busyOrder, receipt: fromBackup(busy, 17, 1000, 1)},

@@ -67,7 +67,7 @@ type Proved struct {
 	Root       *entry.Root // if Kind is entry.KindRoot
 	Checkpoint entry.Checkpoint
 	Signers    []entry.Voter
-	// KeptByOrder says that a recovery has kept the entry, and not the checkpoint. So no later checkpoint extends that.
+	// KeptByOrder says that a recovery has kept the entry, and perhaps not the checkpoint. So no later checkpoint need extend that.
 	KeptByOrder bool
 	// EndedBy is the first recovery order since the signers' time, or nil. Such signers cannot say what holds today.
 	EndedBy *entry.Order
@@ -105,10 +105,10 @@ func (t *Trust) VerifyIn(r *Receipt, present History) (*Proved, error) {
 		checkpoint = IsVoid
 	}
 	if proved.EndedBy = endedBy; inBase {
-		proved.KeptByOrder = checkpoint == IsVoid
+		proved.KeptByOrder = checkpoint == IsVoid || endedBy.Base.IsPastList(proved.Checkpoint.Size)
 		return proved, nil
 	}
-	if c := proved.Checkpoint; !differs && proved.Time <= endedBy.Time && inUnlistedTail(endedBy.Base, c.Size) {
+	if c := proved.Checkpoint; !differs && proved.Time <= endedBy.Time && endedBy.Base.IsPastList(c.Size) {
 		if checkpoint = present.Standing(merkle.Prefix{Size: c.Size, Root: c.Root}); checkpoint == CannotTell {
 			return nil, fmt.Errorf("%w: compare it with the receipt that 'tidewater receipt %d' gives now", ErrNeedsReceipt, r.Position)
 		}

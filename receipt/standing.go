@@ -68,15 +68,12 @@ func standingUnder(o *entry.Order, c entry.Checkpoint, dated entry.Time) Standin
 		return Stands
 	case dated > o.Time: // No entry of a base is dated after its order.
 		return IsVoid
+	case o.Base.IsPastList(c.Size):
+		return CannotTell
 	case c.Size == o.Base.Certified() || c.Size > max(o.Base.Certified(), o.Base.Unlisted()):
 		return IsVoid
 	}
 	return CannotTell // Old nodes that go on from a backup sign other roots at these sizes.
-}
-
-// inUnlistedTail tells whether a size lies within a base, and past the last checkpoint for which its order had room.
-func inUnlistedTail(base entry.Base, size uint64) bool {
-	return base.Checkpoints[len(base.Checkpoints)-1].Size < size && size <= base.Size
 }
 
 // LeadsToEdge tells whether a receipt's good path shows that a base holds its entry, whatever its certificate is worth.

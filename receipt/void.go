@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,30 @@ func (v *Void) Perjured() []entry.Voter {
 	return slices.DeleteFunc(slices.Clone(v.Signers), func(voter entry.Voter) bool { return !v.Order.SignedBy(voter.Owner) })
 }
 
+// Unsettled is a true certificate for which a recovery order had no room. It wraps ErrNeedsReceipt.
+type Unsettled struct {
+	Order      *entry.Order
+	Checkpoint entry.Checkpoint
+}
+
+func (u *Unsettled) Unwrap() error { return ErrNeedsReceipt }
+
+func (u *Unsettled) Error() string {
+	return fmt.Sprintf("its checkpoint has size %d, and %v. If it is kept, 'tidewater anchor' or 'tidewater export' can bring it up to date; "+
+		"otherwise keep it as evidence, and begin a new one", u.Checkpoint.Size, ErrNeedsReceipt)
+}
+
+// refusalBy returns what the order that has ended a certificate's sets holds against it, if anything. o may be nil.
+func refusalBy(o *entry.Order, c *entry.Certificate, sets []entry.NodeSet) error {
+	switch {
+	case standingUnder(o, c.Checkpoint, 0) == IsVoid:
+		return &Void{Order: o, Checkpoint: c.Checkpoint, Signers: signersOf(c, sets)}
+	case o != nil && o.Base.IsPastList(c.Size):
+		return &Unsettled{Order: o, Checkpoint: c.Checkpoint}
+	}
+	return nil
+}
+
 func describeVoters(voters []entry.Voter) string {
 	names := make([]string, len(voters))
 	for i, v := range voters {
@@ -78,20 +103,21 @@ func (t *Trust) before(o *entry.Order) *Trust {
 	return &earlier
 }
 
-// WithAnchor checks that an anchor fits t's lineage, and that no order shows its checkpoint to be void. It returns the
+// WithAnchor checks that an anchor fits t's lineage, and that its checkpoint is neither *Void nor *Unsettled. It returns the
 // trust that the two give together.
 func (t *Trust) WithAnchor(a *Anchor) (*Trust, error) {
 	own, endedBy, err := t.branch(a)
 	if err == nil {
 		err = own.CheckCertificate(a.Certificate)
 	}
-	switch c := a.Certificate; {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case endedBy == nil:
+	} else if endedBy == nil {
 		return own, nil
-	case standingUnder(endedBy, c.Checkpoint, 0) == IsVoid:
-		return nil, &Void{Order: endedBy, Checkpoint: c.Checkpoint, Signers: own.signers(c)}
+	}
+	sets, err := own.setsOf(a.Certificate)
+	if err = cmp.Or(err, refusalBy(endedBy, a.Certificate, sets)); err != nil {
+		return nil, err
 	}
 	return t, nil
 }

@@ -33,7 +33,7 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 		return a.using(*node, func(c *client.Client) error {
 			id, source := c.Genesis().ID(), audit.Through(c)
 			if old != nil {
-				if err := checkPinned(c, *out, old); err != nil {
+				if err := checkPinned(c, *out, old); err != nil && !errors.Is(err, receipt.ErrNeedsReceipt) { // Join settles that.
 					return err
 				}
 				c.Observe(old.Certificate.Size - 1)

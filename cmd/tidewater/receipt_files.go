@@ -111,7 +111,7 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 	case isUnlistedBeside(old, r):
 		err = f.putAside(old, "a certificate that the recovery order had no room to judge")
 	case isVoidBeside(old, r):
-		err = f.putAside(old, "a certificate that a recovery has given up")
+		err = f.putAside(old, "a certificate that a recovery has given up, or had no room to list")
 	case !isValidOn(old, r) || old.Certificate.Checkpoint == r.Certificate.Checkpoint:
 	case f.proveExtension == nil:
 		merged = *old
@@ -160,9 +160,10 @@ func isUnlistedBeside(r, sound *receipt.Receipt) bool {
 	return errors.Is(err, receipt.ErrNeedsReceipt)
 }
 
-// isVoidBeside tells whether the recovery order on which another receipt rests has given up a receipt's certificate.
+// isVoidBeside tells whether the recovery order on which another receipt rests has given up a receipt's certificate, or may have.
 func isVoidBeside(r, sound *receipt.Receipt) bool {
-	return errors.Is(audit.Compatible(sound.Lineage.ID(), r.Anchor(), sound.Anchor()), receipt.ErrVoid)
+	err := audit.Compatible(sound.Lineage.ID(), r.Anchor(), sound.Anchor())
+	return errors.Is(err, receipt.ErrVoid) || errors.Is(err, receipt.ErrNeedsReceipt)
 }
 
 func (f receiptFile) putAside(old *receipt.Receipt, what string) error {

@@ -16,7 +16,7 @@ func (s *session) checkOrders() error {
 		if void, err := s.partsFrom(o); err != nil {
 			return fmt.Errorf("comparing the ledger with the recovery order at position %d: %w", o.Base.Size, err)
 		} else if void {
-			return fmt.Errorf("%s holds history that the recovery order at position %d has made void. Move that folder aside, and keep it as evidence. "+
+			return fmt.Errorf("%s holds history that the recovery order at position %d has made void, or had no room to list. Move that folder aside, and keep it as evidence. "+
 				"The node then gets the ledger from the others", s.home.DataDir, o.Base.Size)
 		}
 	}
@@ -41,5 +41,5 @@ func (s *session) partsFrom(o *entry.Order) (bool, error) {
 	}
 	committed := log.Certificate().Checkpoint
 	committed.Set, committed.Joint = o.Set.Number-1, false // Whoever signed it, that was before this order.
-	return trust.Standing(committed, 0, nil) == receipt.IsVoid, nil
+	return trust.Standing(committed, 0, nil) == receipt.IsVoid || o.Base.IsPastList(committed.Size), nil
 }

@@ -44,7 +44,7 @@ func (f *Fork) Save(dir string) (first, second string, err error) {
 
 // Compatible checks two anchors, and all that can be compared without a Merkle proof: their lineages,
 // their sets' ranges, and their roots if they have one size. A conflict is a *Fork, unless a recovery order has given one of
-// the two up. The error then wraps receipt.ErrVoid.
+// the two up. The error then wraps receipt.ErrVoid, or is a *receipt.Unsettled if the order cannot tell.
 func Compatible(id entry.ID, a, b *receipt.Anchor) error {
 	trust, err := completed(a, b).Verify(id)
 	if err != nil {
@@ -63,7 +63,7 @@ func Compatible(id entry.ID, a, b *receipt.Anchor) error {
 	if err == nil && a.Certificate.Size == b.Certificate.Size {
 		err = receipt.CheckConsistent(a.Certificate.Checkpoint, b.Certificate.Checkpoint, nil)
 	}
-	if err == nil || errors.Is(err, receipt.ErrVoid) {
+	if err == nil || errors.Is(err, receipt.ErrVoid) || errors.Is(err, receipt.ErrNeedsReceipt) {
 		return err
 	}
 	if !errors.Is(err, receipt.ErrFork) {
@@ -98,11 +98,22 @@ func Extends(id entry.ID, a *receipt.Anchor, r *receipt.Receipt) error {
 	return nil
 }
 
+// canSettle tells whether the only doubt is one that a proof from older to newer would end.
+func canSettle(id entry.ID, doubt error, older, newer *receipt.Anchor) bool {
+	unsettled, is := errors.AsType[*receipt.Unsettled](doubt)
+	if !is || unsettled.Checkpoint != older.Certificate.Checkpoint || newer.Certificate.Set < unsettled.Order.Set.Number {
+		return false
+	}
+	_, err := completed(newer, older).Verify(id)
+	return err == nil
+}
+
 // Join asks a node for the proof that newer extends older, and checks it. If it fails, Join asks for
 // what would show a *Fork.
 func Join(ctx context.Context, id entry.ID, node Node, older, newer *receipt.Anchor) (*receipt.Consistency, error) {
-	if err := Compatible(id, older, newer); err != nil {
-		return nil, err
+	doubt := Compatible(id, older, newer)
+	if doubt != nil && !canSettle(id, doubt, older, newer) {
+		return nil, doubt
 	}
 	a, b := older.Certificate.Checkpoint, newer.Certificate.Checkpoint
 	proof := &receipt.Consistency{Old: a.Size, New: b.Size, Path: []merkle.Hash{}}
@@ -115,6 +126,8 @@ func Join(ctx context.Context, id entry.ID, node Node, older, newer *receipt.Anc
 	}
 	if err = receipt.CheckConsistent(a, b, proof); err == nil {
 		return proof, nil
+	} else if doubt != nil {
+		return nil, fmt.Errorf("the node does not prove that it is kept: %w", doubt)
 	}
 	for _, anchor := range []*receipt.Anchor{older, newer} {
 		if r, err := node.Receipt(ctx, anchor.Certificate.Size-1); err == nil {

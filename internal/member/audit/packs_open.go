@@ -32,7 +32,9 @@ func OpenPacks(ctx context.Context, source bucket.Source, trust *receipt.Trust) 
 	}
 	if trust, err = claimed.extend(trust, c); err != nil {
 		return nil, err
-	} else if err := trust.CheckCertificate(c); err != nil {
+	} else if err := trust.CheckCertificate(c); errors.Is(err, receipt.ErrNeedsReceipt) {
+		return nil, noVerdict(fmt.Errorf("the packs' last certificate: %w; get the next pack", receipt.ErrNeedsReceipt))
+	} else if err != nil {
 		return nil, fmt.Errorf("the packs' last certificate is not of this ledger: %w", err)
 	}
 	// Every checked page leads to this tree, so all are certified if the tree begins with the certified one.

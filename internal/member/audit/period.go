@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/receipt"
 )
 
 // An audit of packs may cover a period. It then begins at a snapshot that lies beside them, and ends at a waypoint.
@@ -58,7 +59,9 @@ func (e *Export) until(time entry.Time) (*Export, error) {
 		var c *entry.Certificate
 		if c, _, err = e.packs.checked().waypointBefore(end); c == nil || c.Size < least {
 			continue
-		} else if err := errors.Join(e.Trust.CheckCertificate(c), e.Holds(c.Checkpoint)); err != nil {
+		} else if err := e.Trust.CheckCertificate(c); errors.Is(err, receipt.ErrNeedsReceipt) {
+			continue
+		} else if err := errors.Join(err, e.Holds(c.Checkpoint)); err != nil {
 			return nil, faultAt(c.Size-1, fmt.Errorf("the certificate that is kept here: %w", err))
 		}
 		return e.packs.exportAt(c, e.Trust), nil

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -77,12 +78,32 @@ func TestReceiptsInATailThatOutgrowsTheOrder(t *testing.T) {
 	if _, err := trust.Verify(deep); !errors.Is(err, receipt.ErrNeedsReceipt) {
 		t.Errorf("the base holds an entry, the order cannot show that, and its receipt gives %v", err)
 	}
-	known.Bug(t, "kept-anchor-deep-in-tail", func() error {
-		if _, err := trust.WithAnchor(deep.Anchor()); errors.Is(err, receipt.ErrVoid) {
-			return known.Symptom("an anchor is void, and the base holds its checkpoint")
-		}
-		return nil
-	})
+	if _, err := trust.WithAnchor(deep.Anchor()); !errors.Is(err, receipt.ErrNeedsReceipt) || errors.Is(err, receipt.ErrVoid) {
+		t.Errorf("its anchor gives %v", err)
+	}
+
+	order := trust.Order()
+	s.ledger.Append([][]byte{order.Entry()}, []merkle.Hash{merkle.LeafHash(order.Entry())})
+	present := entry.Checkpoint{Size: s.ledger.Size(), Root: s.ledger.Root(), Set: order.Set.Number}
+	newer := &receipt.Anchor{Lineage: trust.Lineage(), Certificate: s.Certify(present, newVoters...)}
+	if _, err := audit.Join(t.Context(), trust.ID(), prover{tree: s.ledger}, deep.Anchor(), newer); err != nil {
+		t.Errorf("a proof does not carry a kept anchor on: %v", err)
+	}
+	void := deep.Anchor()
+	void.Certificate = s.Certify(entry.Checkpoint{Size: deep.Certificate.Size, Root: merkle.Hash{1}}, "n1", "n2", "n3")
+	if _, err := audit.Join(t.Context(), trust.ID(), prover{tree: s.ledger}, void, newer); !errors.Is(err, receipt.ErrNeedsReceipt) || errors.Is(err, receipt.ErrFork) {
+		t.Errorf("an anchor beside the tail gives %v", err)
+	}
+}
+
+// prover is a node that gives only consistency proofs.
+type prover struct {
+	audit.Node
+	tree merkle.Nodes
+}
+
+func (p prover) Consistency(_ context.Context, old, size uint64) ([]merkle.Hash, error) {
+	return merkle.ProveConsistency(p.tree, old, size)
 }
 
 func TestAnOrderThatHasRoomForItsCheckpointsMustListThem(t *testing.T) {

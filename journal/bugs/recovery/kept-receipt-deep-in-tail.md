@@ -15,4 +15,4 @@ It cannot be called valid: beside a deposed leader's tail, a void receipt looks 
 
 **Cost.** A void receipt past the cut may get no verdict too.
 
-**What stays.** An anchor or export that ends past the cut is still refused as void (`kept-anchor-deep-in-tail`). Nodes, monitors and exports all act on that verdict, and each would need a way on without one. That has not been tried.
+**Fixed later.** [An anchor or export that ends past the cut](kept-anchor-deep-in-tail.md).

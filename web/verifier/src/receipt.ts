@@ -118,13 +118,15 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
     within("the anchor", () => {
       const { own, endedBy } = branch(ledger, anchor, pinned);
       const sets = checkCertificate(ledger, own, anchor.certificate);
-      if (endedBy)
+      if (endedBy) {
+        const need = "the recovery order had no room to say whether it is kept or void; get a newer anchor";
+        demand(!inUnlistedTail(endedBy, anchor.certificate.size), "needs-receipt", need);
         demand(
           standingUnder(endedBy, anchor.certificate) !== "void",
           "void",
           voidMessage(endedBy, anchor.certificate, sets),
         );
-      else pinned = own;
+      } else pinned = own;
     });
   }
   return (receipt) => {
@@ -145,7 +147,7 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       const need = `the recovery order had no room to say whether it is kept or void; ask a member for a new receipt of position ${receipt.position}`;
       within("the receipt", () => demand(isSettled, "needs-receipt", need));
       const checkpoint = differs ? "void" : standingUnder(endedBy, certificate, dated);
-      if (leads) keptByOrder = checkpoint === "void";
+      if (leads) keptByOrder = checkpoint === "void" || inUnlistedTail(endedBy, certificate.size);
       else standing = checkpoint;
       within("the receipt", () => demand(standing !== "void", "void", voidMessage(endedBy, certificate, sets)));
     }

@@ -38,7 +38,9 @@ export function standingUnder(order: Order, { size, root }: Tree, dated = 0): St
   const mark = second?.root.every((byte) => byte === 0) ? second : undefined;
   const listed = order.checkpoints.filter((each) => each !== mark);
   if (listed.some((each) => each.size === size && equalBytes(each.root, root))) return "stands";
-  return dated > order.time || size === certified!.size || size > (mark ?? certified!).size ? "void" : "cannot tell";
+  if (dated > order.time) return "void";
+  if (inUnlistedTail(order, size)) return "cannot tell";
+  return size === certified!.size || size > (mark ?? certified!).size ? "void" : "cannot tell";
 }
 
 /** Whether a size lies within an order's base, and past the last checkpoint for which the order had room. */

@@ -27,8 +27,8 @@ func (p *Pool) addExport(source *Source) error {
 		return p.addUnanchored(source, err)
 	}
 	_, err = trust.WithAnchor(e.Anchor)
-	if void, is := errors.AsType[*receipt.Void](err); is {
-		p.addBefore(void.Order, keptOf(e, void.Order.Base), source, &Log{End: e.Size(), Settled: e.Size(), reader: export{e}})
+	if o := refusingOrder(err); o != nil {
+		p.addBefore(o, keptOf(e, o.Base), source, &Log{End: e.Size(), Settled: e.Size(), reader: export{e}})
 		return nil
 	} else if err != nil {
 		return err

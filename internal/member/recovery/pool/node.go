@@ -121,14 +121,24 @@ func (p *Pool) voidAmong(logs []*Log) *entry.Order {
 		if last := len(log.Certificates) - 1; last >= 0 {
 			refusal = p.trust.CheckCertificate(log.Certificates[last])
 		}
-		if void, is := errors.AsType[*receipt.Void](refusal); is {
-			return void.Order
+		if o := refusingOrder(refusal); o != nil {
+			return o
 		}
 		for _, o := range p.trust.Orders() {
 			if refusal != nil && p.passesOver(log, o, refusal) {
 				return o
 			}
 		}
+	}
+	return nil
+}
+
+// refusingOrder returns the order by which a certificate is void, or may be, or else nil.
+func refusingOrder(err error) *entry.Order {
+	if void, is := errors.AsType[*receipt.Void](err); is {
+		return void.Order
+	} else if unsettled, is := errors.AsType[*receipt.Unsettled](err); is {
+		return unsettled.Order
 	}
 	return nil
 }
@@ -148,7 +158,7 @@ func (p *Pool) passesOver(log *Log, o *entry.Order, refusal error) bool {
 // addBefore takes from a disk or an export only the history that the recovery has kept. The rest is neither a loss nor a fork.
 func (p *Pool) addBefore(o *entry.Order, kept uint64, source *Source, logs ...*Log) {
 	p.VoidBy = append(p.VoidBy, o)
-	source.Note(fmt.Errorf("an earlier recovery has made its last entries void, so only the first %d count", kept))
+	source.Note(fmt.Errorf("an earlier recovery has made its last entries void, or does not show them to be kept, so only the first %d count", kept))
 	for _, log := range logs {
 		p.addLogs(&Log{Source: source, First: log.First, End: min(log.End, kept), Settled: min(log.Settled, kept), reader: log.reader})
 	}
