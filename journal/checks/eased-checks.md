@@ -1,6 +1,6 @@
 # What became of the eased checks of 0.4.0
 
-A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery that can hide a failure (H), eased fault tests (T), flaky tests (K) and narrowed promises (N). This page has the items that have been taken up.
+A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery that can hide a failure (H), eased fault tests (T), flaky tests (K) and narrowed promises (N). This page has the outcome of each.
 
 | item | outcome |
 |---|---|
@@ -8,9 +8,28 @@ A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery 
 | H1 to H6: expected failures excused too much | Fixed. Each excuses only its own symptom. |
 | H7: missed flips | [Shown and fixed](../bugs/lab/missed-flips-passed.md). The flip that gives the entry back may still find its pack gone, and the nodes must become whole all the same. |
 | H8: silent skips | Fixed. A test that lacks a tool fails in CI, and `TestNoTestIsSkippedWithoutAReason` lists every other skip. |
+| H9: checks that CI never ran | CI now plants the 59 bugs that one story catches, and floods real nodes with every call, untimed. `scripts/long-checks` runs the rest. By hand, all 80 orders of an upgrade passed, and every planted bug of the simulator and the packages was caught. Five planted bugs of real nodes, and the timed parts, were not run. Most scripts of earlier bugs are still not in the repository. |
 | T1: lines are tried with one strain, and 15 seeds | **Not restored.** Of 150 seeds with one strain, six have a write of 2.05 to 2.27 s on a pipe of 1 Mbit/s (`too-narrow-stall`), and one has an election at 5% loss. |
+| T2: no timed drain beside a full log | Restored, with 150 seeds. It [showed a bug](../bugs/load/backlog-fills-log-before-new-writes.md), which is fixed. The limit on the drain's own length is an expected failure of `peak-backlog`. |
+| T3: wrong clocks with no member to tell the time | Restored, as the expected failure [`most-clocks-wrong`](../bugs/consensus/most-clocks-wrong-without-members.md). |
 | T4: a leader's line that loses half its packets | In the simulator the worst of six seeds now waits 1.7 s. |
+| T5: backlogs are not timed in CI | The strict form, with both peaks, is `scripts/long-checks backlogs`. It needs idle cores, so CI still excuses late writes, and nothing else. |
+| T6: full links read only the leaders' logs | `scripts/long-checks full-links` reads every node's log. CI's only policer on real packets is still a script that excuses late writes and elections. |
+| T7: a slow near node | It is `scripts/long-checks near-node`, with the same steps. Its one run, at a load average of 98, **reached no verdict**, since a write timed out. |
+| T8: a pipe that others overflow | Not yet restored. |
+| T9: a backlog's limit of 1.1 s | Not yet restored. |
+| T10: neighbours share one copy | A new story has all neighbours answer late, and a planted bug shows that it needs that rule. It and the story of a crowded link make both old checks, from the first write and with no surge. With no sign of a full line, the leader sends a copy to each on purpose. |
+| T11: `settled-by-later-term` | It is planted on real nodes again, with the review of refusals off, and is caught. |
+| T12: smaller tests for two scripts | Both scripts are back, and hold. CI runs `receipts-on-a-share`, and `scripts/long-checks` the one with 2 million entries. That one's first run, at a load average near 100, could not be set up. |
 | K1: 0 or 6 bytes written | The test [waits for the 6](../bugs/lab/bucket-test-took-archives-snapshot.md). |
-| K4: three networks for a hung read | [The retries are gone](../bugs/lab/hung-reads-test-met-no-read.md). The cause has not been forced. |
-
-H9, T2, T3, T5 to T12, K2, K3, K5 and N1 to N9 have not been taken up.
+| K2: a loss that never came | [Forced and fixed](../bugs/lab/first-bundle-stayed-in-memory.md). |
+| K3: stops until every node has packed | [Forced, and fixed in the node](../bugs/storage/clean-stop-leaves-last-certificate.md). The loop is gone. |
+| K4: three networks for a hung read | Forced. It had the cause of K3, and [the retries and the extra restart are gone](../bugs/lab/hung-reads-test-met-no-read.md). |
+| K5: detours under the race detector | **Not settled.** Four runs on starved cores did not reach their fault in 90 s, so they show nothing of a storm. One without the detector passed with 1.89 s on three busy cores. CI still gives it 16, and the known issue `slow-links` names the handshakes. |
+| N1, N6: faults in a row, and four more late cases | The promises now say that the bound applies there too, and that a known issue is a bug and no exception. |
+| N2: waits of 8 s in the soak | The README and the table of causes name them. No test shows them, and the run has not been repeated. |
+| N3: wrong clocks | The promise is back, and so is the known issue of T3. |
+| N4, N5: a leader's bad line, and a narrow link | Both promises are back, beside the known issues that break them. |
+| N7: a retired node is no guide | It is [a known issue](../bugs/client/retired-node-is-no-guide.md) with an expected failure. |
+| N8: two orders of one plan | [Fixed](../bugs/recovery/two-orders-of-one-plan.md). |
+| N9: 2.17 s in `narrow`, and 2.57 s in `mixed` | **Not traced.** The promise excuses neither. `full-link` and `slow-links` are known issues of those scenarios. |
