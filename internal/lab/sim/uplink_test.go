@@ -34,7 +34,6 @@ func TestLeadersNeighboursShareOneCopyLongAfterACrowdedLink(t *testing.T) {
 
 // No link says that it is crowded, and there is no surge.
 func TestLeadersNeighboursShareOneCopyLongAfterAllAnsweredLate(t *testing.T) {
-	effort.Medium(t)
 	steadyRelay(t, func(s *stage) {
 		for range 20 {
 			queued := s.block(sentBy(1), sentTo(2, 3))
