@@ -9,10 +9,10 @@ A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery 
 | H7: missed flips | [Shown and fixed](../bugs/lab/missed-flips-passed.md). The flip that gives the entry back may still find its pack gone, and the nodes must become whole all the same. |
 | H8: silent skips | Fixed. A test that lacks a tool fails in CI, and `TestNoTestIsSkippedWithoutAReason` lists every other skip. |
 | H9: checks that CI never ran | CI now plants the 59 bugs that one story catches, and floods real nodes with every call, untimed. `scripts/long-checks` runs the rest. By hand, all 80 orders of an upgrade passed, and every planted bug of the simulator and the packages was caught. Five planted bugs of real nodes, and the timed parts, were not run. Most scripts of earlier bugs are still not in the repository. |
-| T1: lines are tried with one strain, and 15 seeds | **Not restored.** Of 150 seeds with one strain, six have a write of 2.05 to 2.27 s on a pipe of 1 Mbit/s (`too-narrow-stall`), and one has an election at 5% loss. |
+| T1: lines are tried with one strain, and 15 seeds | Restored, with two strains and 150 seeds. Six seeds have a late write, which is an expected failure. So is an election, which one seed has had. |
 | T2: no timed drain beside a full log | Restored, with 150 seeds. It [showed a bug](../bugs/load/backlog-fills-log-before-new-writes.md), which is fixed. The limit on the drain's own length is an expected failure of `peak-backlog`. |
 | T3: wrong clocks with no member to tell the time | Restored, as the expected failure [`most-clocks-wrong`](../bugs/consensus/most-clocks-wrong-without-members.md). |
-| T4: a leader's line that loses half its packets | In the simulator the worst of six seeds now waits 1.7 s. |
+| T4: a leader's line that loses half its packets | Losses of 28, 50 and 70% are plain checks on the test's six seeds. One of 24 seeds takes 2.07 s at 50%, and 70% in one direction takes 2.28 s (`bad-line-left-late`). |
 | T5: backlogs are not timed in CI | The strict form, with both peaks, is `scripts/long-checks backlogs`. It needs idle cores, so CI still excuses late writes, and nothing else. |
 | T6: full links read only the leaders' logs | `scripts/long-checks full-links` reads every node's log. CI's only policer on real packets is still a script that excuses late writes and elections. |
 | T7: a slow near node | It is `scripts/long-checks near-node`, with the same steps. Its one run, at a load average of 98, **reached no verdict**, since a write timed out. |
