@@ -20,14 +20,15 @@ const (
 
 // fitness is what speaks against a node as the entry node. It is guarded by network.mu.
 type fitness struct {
-	behind  time.Duration // for how long others have known of a leader or a term that it does not
-	adrift  time.Duration // for how long it has known no leader
-	apart   time.Duration // for how long it has been silent while only distant nodes disagree with it
-	linked  bool          // it has known a leader since it came up
-	stalled time.Duration // for how long it has owed writes and answered none in good time
-	silent  time.Duration // and none at all
-	ledIn   uint64        // the last term in which it knew a leader
-	mute    bool          // its first link is kept, for its strikes, past the usual time to answer a ping
+	behind    time.Duration // for how long others have known of a leader or a term that it does not
+	adrift    time.Duration // for how long it has known no leader
+	apart     time.Duration // for how long it has been silent while only distant nodes disagree with it
+	linked    bool          // it has known a leader since it came up
+	stalled   time.Duration // for how long it has owed writes and answered none in good time
+	silent    time.Duration // and none at all
+	ledIn     uint64        // the last term in which it knew a leader
+	wasLeader bool          // it has led at some time in its present silence
+	mute      bool          // its first link is kept, for its strikes, past the usual time to answer a ping
 	// suspect is set once the others have been probed about its stall, at the client's time in it.
 	suspect time.Duration
 	stuck   bool // its stall has outlasted another node's probe
@@ -81,6 +82,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 		n.silent = 0
 	}
 	w.prepareStandby(n)
+	changed = w.leaveDeposed(n, now) || changed
 	// The leader is never left for a stall, since the others would only forward to it.
 	if n.prompt.Swap(false) || idle || n == w.leader.Load() {
 		n.stalled, n.suspect = 0, 0
@@ -92,6 +94,23 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 		changed = w.investigate(n, now, crowded) || changed
 	}
 	return changed
+}
+
+// leaveDeposed leaves a node that fell silent as the leader, once another node knows of a new one. The voters have found it stuck
+// already, so the client need not wait for a stall and a probe to learn that. It reports whether it has left n.
+func (w *network) leaveDeposed(n *node, now time.Duration) bool {
+	leads := n == w.leader.Load()
+	n.wasLeader = leads || n.wasLeader && n.silent > 0
+	if leads || !n.wasLeader || n.silent <= stallAfter+n.roundTrip {
+		return false
+	}
+	for _, other := range w.nodes {
+		if other != n && other.led() && other.outlook.Leader != n.name && !w.lags(other) && !w.lost(other) {
+			n.wasLeader, n.stuck, n.avoidUntil = false, true, now+avoidFor
+			return true
+		}
+	}
+	return false
 }
 
 // regrets tells whether writes are late at an entry node that is much farther than n. Then n gets another chance at once.

@@ -99,6 +99,24 @@ func TestAProvedLiarGetsNoVotes(t *testing.T) {
 	})
 }
 
+// The liar comes first in the order of campaigns.
+func TestNoCampaignGivesWayToAProvedLiar(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		log := s.turnLiar()
+		s.tellStory(log(), 1, 2)
+		s.tellStory(log(), 1, 3)
+		s.kill(1)
+		s.recover()
+		s.restart(1)
+		s.recover()
+		s.runFor(3 * time.Second)
+		s.kill(s.leader())
+		began := s.now
+		s.until("another node leads", func() bool { return s.leader() > 1 })
+		s.expect(s.now-began < 50*ms, "the election took %v", s.now-began)
+	})
+}
+
 // The liar's signature and those of n2 and n3 make a certificate, which only the liar knows.
 func TestALiarAndHalfOfTheOthersDisownNothing(t *testing.T) {
 	story(t, 4, func(s *stage) {

@@ -87,9 +87,10 @@ func (c *Core) meetCandidate(other campaign) {
 	r.stood, r.metAt = true, c.clock.now
 }
 
-// contends tells whether a rival may still stand.
+// contends tells whether a rival may still stand, and could have this node's vote.
 func (c *Core) contends(r *rival) bool {
-	return c.peers.inTouch(r.name) && !c.shuns(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
+	return c.peers.inTouch(r.name) && !c.shuns(r.name) && !c.disowning.accuses(r.name) &&
+		c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
 }
 
 // rivalTime is how long a rival that can win needs to show it. It is worked out anew at each call, since a

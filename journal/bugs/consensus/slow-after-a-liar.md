@@ -1,0 +1,23 @@
+# Writes are late after a leader that has lied falls silent (open)
+
+**Found by** the fault suite's scenario `dishonest`, with four voters between regions.
+
+**Two causes are fixed.**
+
+- Voters gave way to the campaign of a proved liar, which they would never elect. `contends` now leaves it out. `TestNoCampaignGivesWayToAProvedLiar` fails without that.
+- A client never leaves the leader for a stall, so the liar's own clients began to count their stall only once it was deposed. A client now leaves a node that fell silent as the leader, as soon as another node knows of a new one.
+  In `TestAClientLeavesASilentLeaderAsSoonAsAnotherLeads` the write is saved 429 ms after the election, and 629 ms without the change. The cost is that such a client avoids an honest former leader for 2 s too.
+
+Each run below has twelve lies. All were on six cores of a crowded machine, and most ran beside the simulator at a low priority.
+
+| code | spells with late writes | late writes | worst wait, s |
+|---|---|---|---|
+| before | 8 | 484 | 2.42 |
+| the voters' change | 7 | not counted | 2.36 |
+| and the client leaves a deposed leader at once | 1 | 2 | 2.21 |
+| it leaves only once another node knows of a new leader, so that it never gives up its only node | 4, then 1 | not counted, then 1 | 2.46, then 2.002 |
+
+**What remains.** The next leader wins about 1.15 s after the lie: 0.47 s of stories and silence, 0.18 s to prove them, 0.35 s to disown one and gather pre-votes, and 0.17 s for the votes.
+A client of the liar must then still open a connection to a far node. The last late writes were not traced.
+
+We did not stop voters from giving way to the lost leader, or limit them to once. The liar of this scenario sends no campaign while it lies, so neither could be measured.
