@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,14 +13,14 @@ import (
 
 // leadOnABadLine has the pipes of the leader's region lose a share of their packets. The other two regions are a sound majority.
 // It returns the longest that a write has waited, or that none was saved.
-func leadOnABadLine(loss float64) (worst time.Duration) {
+func leadOnABadLine(loss, lossBack float64) (worst time.Duration) {
 	for seed := range uint64(6) {
 		s := newStage(7, rand.New(rand.NewPCG(seed, 2)), nil, func(w *weather) { w.machines = 7 })
 		load := s.leadOnLines()
 		s.runFor(time.Second)
 		for far := 1; far < regionCount; far++ {
 			s.setPipe(0, far, lines.Quality{Loss: loss})
-			s.setPipe(far, 0, lines.Quality{Loss: loss})
+			s.setPipe(far, 0, lines.Quality{Loss: lossBack})
 		}
 		s.runFor(8 * time.Second)
 		worst = max(worst, load.longestWait, load.longestStall)
@@ -30,10 +31,20 @@ func leadOnABadLine(loss float64) (worst time.Duration) {
 func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	if worst := leadOnABadLine(0.28); worst >= promisedWait {
-		t.Errorf("the worst wait is %v", worst)
+	for _, loss := range []float64{0.28, 0.5, 0.7} {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			t.Parallel()
+			if worst := leadOnABadLine(loss, loss); worst >= promisedWait {
+				t.Errorf("the worst wait is %v", worst)
+			}
+		})
 	}
-	known.Bug(t, "leader-stays-on-bad-line", func() error {
-		return known.Excess("the worst wait", leadOnABadLine(0.7), promisedWait-1, 7900*ms)
+}
+
+func TestALeadersLineThatIsBadOneWayHoldsNoWriteUp(t *testing.T) {
+	effort.Long(t)
+	t.Parallel()
+	known.Bug(t, "bad-line-left-late", func() error {
+		return known.Excess("the worst wait", leadOnABadLine(0.7, 0), promisedWait-1, 3*time.Second)
 	})
 }

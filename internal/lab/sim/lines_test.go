@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/lines"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -75,31 +77,90 @@ func (s *stage) leadOnLines() *taking {
 	return s.takeWhatFits()
 }
 
-// runOnLines lets the pipes die for a moment, and later strains them. No node fails.
-func runOnLines(seed uint64, trace io.Writer) Result {
+// strained is what came of some strains on all pipes.
+type strained struct {
+	Result
+	lines  []lines.Quality
+	wait   time.Duration // the longest of a write, or with none saved
+	trials bool          // some voter has tried its links
+}
+
+// runOnLines lets the pipes die for a moment, and later strains them so many times. No node fails.
+func runOnLines(seed uint64, trace io.Writer, strains int) (out strained) {
 	r := rand.New(rand.NewPCG(seed, 2))
 	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() })
-	return s.result(catch(func() {
+	s.tamper(func(letter) { out.trials = true }, kind(consensus.KindBallast))
+	out.Result = s.result(catch(func() {
 		load := s.leadOnLines()
 		s.runFor(500 * ms)
 		s.setPipes(lines.Quality{Loss: 1})
 		s.runFor(s.upTo(250 * ms))
 		s.setPipes(lines.Quality{})
 		s.runFor(3 * time.Second)
-		q := drawLine(r)
-		s.logf("the pipes are now %+v", q)
-		s.setPipes(q)
-		s.runFor(4 * time.Second)
-		s.setPipes(lines.Quality{})
-		s.runFor(1500 * ms)
-		s.expect(s.counts["elections"] == 1, "%+v cost an election", q)
-		s.expect(max(load.longestWait, load.longestStall) < promisedWait, "on %+v a write waited %v, and none was saved for %v", q, load.longestWait, load.longestStall)
-		s.recovery = load.longestWait
+		for range strains {
+			q := drawLine(r)
+			out.lines = append(out.lines, q)
+			s.logf("the pipes are now %+v", q)
+			s.setPipes(q)
+			s.runFor(4 * time.Second)
+			s.setPipes(lines.Quality{})
+			s.runFor(1500 * ms)
+		}
+		out.wait = max(load.longestWait, load.longestStall)
 	}))
+	return out
+}
+
+// failure returns an error if the strains have cost an election, or made a write late.
+func (s strained) failure() error {
+	if s.Violation != nil {
+		return s.Violation
+	}
+	if s.Counts["elections"] > 1 || s.wait >= promisedWait {
+		return fmt.Errorf("%+v cost %d elections, and a write waited %v", s.lines, s.Counts["elections"]-1, s.wait)
+	}
+	return nil
 }
 
 func TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite(t *testing.T) {
-	playFewSeeds(t, runOnLines)
+	eachSeed(t, effort.Seeds(*seeds)/10, func(t *testing.T, seed uint64, trace io.Writer) {
+		if err := runOnLines(seed, trace, 1).failure(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A few seeds show two known bugs. Which seeds do so changes with every change to the links, so each bug is told by its marks.
+func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
+	effort.Long(t)
+	var moved, late atomic.Int64
+	count := effort.Seeds(*seeds)
+	t.Run("seeds", func(t *testing.T) {
+		eachSeed(t, count, func(t *testing.T, seed uint64, trace io.Writer) {
+			run := runOnLines(seed, trace, 2)
+			err := run.failure()
+			if run.Violation != nil {
+				t.Fatal(err)
+			}
+			switch elects, wait := run.Counts["elections"] > 1, run.wait; {
+			case err == nil:
+				return
+			case elects && run.trials && wait < promisedWait:
+				moved.Add(1)
+			case !elects && wait < 2600*ms:
+				late.Add(1)
+			default:
+				t.Fail()
+			}
+			t.Log(err)
+		})
+	})
+	known.Bug(t, "trial-on-an-equal-line", func() error {
+		return known.Excess("the count of seeds with an election", int(moved.Load()), 0, 1+int(count)/50)
+	})
+	known.Bug(t, "late-after-two-strains", func() error {
+		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/15)
+	})
 }
 
 func TestALeaderKeepsANarrowLineBusy(t *testing.T) {
@@ -153,18 +214,24 @@ func TestSeedsOnLines(t *testing.T) {
 
 // playFewSeeds plays a tenth of the usual number.
 func playFewSeeds(t *testing.T, run func(uint64, io.Writer) Result) {
+	eachSeed(t, effort.Seeds(*seeds)/10, func(t *testing.T, seed uint64, story io.Writer) {
+		result := run(seed, story)
+		if t.Logf("the longest wait is %v, and %d requests were turned away", result.Recovery, result.Counts["turned away"]); result.Violation != nil {
+			t.Errorf("%v (add -story -from %d for the story)", result.Violation, seed)
+		}
+	})
+}
+
+// eachSeed plays seeds side by side, each as a test that is named by its number.
+func eachSeed(t *testing.T, count uint64, play func(t *testing.T, seed uint64, story io.Writer)) {
 	var story io.Writer
-	count := max(1, effort.Seeds(*seeds)/10)
 	if *trace {
 		story, count = os.Stdout, 1
 	}
-	for seed := *from; seed < *from+count; seed++ {
+	for seed := *from; seed < *from+max(1, count); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result := run(seed, story)
-			if t.Logf("the longest wait is %v, and %d requests were turned away", result.Recovery, result.Counts["turned away"]); result.Violation != nil {
-				t.Errorf("%v (add -story -from %d for the story)", result.Violation, seed)
-			}
+			play(t, seed, story)
 		})
 	}
 }

@@ -87,7 +87,7 @@ func (c *Core) sight() *placement.Sight {
 	s := &placement.Sight{
 		Timing: c.timing.ofPlacement(), Now: c.clock.now, Idle: c.idle(),
 		Silence: c.clock.since(c.election.heardAt), LongerBack: c.peers.link(f.leader).longerBack(),
-		FindsLate: c.findsLeaderLate(), QuorumLate: quorum(roster, c.saysLate),
+		Overdue: f.watch.overdue, FindsLate: c.findsLeaderLate(), QuorumLate: quorum(roster, c.saysLate),
 
 		Tried: t.rate > 0, TrialAge: c.clock.reading.Elapsed - t.beganAt, TrialRate: t.rate, TrialReceived: c.tail.appended - t.appended,
 		Unasked: t.unasked, Decided: t.decisive && c.clock.now < t.passedUntil,

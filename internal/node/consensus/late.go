@@ -12,8 +12,10 @@ import (
 // watch is a follower's record of how its leader does.
 type watch struct {
 	placement.Watch
-	excused bool          // see Excused
-	timeAt  time.Duration // when to ping it next; a new leader is excused, and the election has just measured the way
+	excused   bool          // see Excused
+	overdue   bool          // see Overdue
+	toldUntil time.Duration // until then, some other voter finds it late
+	timeAt    time.Duration // when to ping it next; a new leader is excused, and the election has just measured the way
 }
 
 // timeLeader pings the leader between the pings to all, while there are writes.
@@ -28,11 +30,16 @@ func (c *Core) timeLeader() {
 	}
 }
 
-// leaderIsLate tells whether the leader's messages spend as long in its link as a silence that would cost it the lead. That
-// is more than a lost packet costs. A leader that is paused or busy answers late too, but its answer then comes at once.
+// leaderIsLate tells whether the leader's answers are late, and more than a pause or a lost packet explains that. Either its commits are
+// overdue, and this node's other links are no slower than usual, or its messages spend as long in its link as a silence that would
+// cost it the lead. Little gets through a bad line, so another voter's word for that will do.
 func (c *Core) leaderIsLate() bool {
 	f := c.following
-	return f != nil && c.peers.link(f.leader).longerBack() >= c.timing.Silence-c.timing.Heartbeat && c.peers.answersLate(f.leader)
+	if f == nil || !c.peers.answersLate(f.leader) {
+		return false
+	}
+	overdue := f.watch.overdue || c.clock.now < f.watch.toldUntil
+	return overdue && !c.farther() || c.peers.link(f.leader).longerBack() >= c.timing.Silence-c.timing.Heartbeat
 }
 
 // findsLeaderLate is what this node tells the others, who take it for a voter that could do without that leader.
@@ -45,6 +52,9 @@ func (c *Core) heardLate(from string, ping *Message) {
 	if l.lateUntil = 0; ping.Traits.has(Late) && ping.Term == c.term {
 		l.lateUntil = c.clock.now + 2*c.timing.doubtAfter()
 	}
+	if f := c.following; f != nil && isVoter(c.log.Roster(), from) {
+		f.watch.toldUntil = max(f.watch.toldUntil, l.lateUntil)
+	}
 }
 
 func (c *Core) saysLate(name string) bool {
@@ -54,13 +64,13 @@ func (c *Core) saysLate(name string) bool {
 	return c.clock.now < c.peers.link(name).lateUntil
 }
 
-// watchLateness does what placement decides about a leader whose answers are late.
+// watchLateness does what placement decides about a leader whose answers are late. On a bad line that leader is often silent too.
 func (c *Core) watchLateness() {
 	f := c.following
 	if f == nil {
 		return
 	}
-	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost || !c.peers.answersLate(f.leader) {
+	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost && !f.watch.overdue || !c.peers.answersLate(f.leader) {
 		return
 	}
 	var verdict placement.Verdict

@@ -130,7 +130,7 @@ func (c *Core) heartbeat() {
 	c.dater.compareClocks(c.leading != nil)
 	c.beginTransition()
 	if c.reconsiderLead(); c.leading != nil {
-		l.beat(Stalled.when(c.stalled()) | Excused.when(l.excused))
+		l.beat(Stalled.when(c.stalled()) | Overdue.when(c.commitWait() > c.reach+c.timing.suddenDelay()) | Excused.when(l.excused))
 	}
 }
 

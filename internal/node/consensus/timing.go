@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/node/placement"
 )
 
@@ -36,10 +37,10 @@ type Timing struct {
 
 func (t Timing) withDefaults() Timing {
 	return Timing{
-		Heartbeat:       cmp.Or(t.Heartbeat, 50*time.Millisecond),
-		Silence:         cmp.Or(t.Silence, 300*time.Millisecond),
-		ElectionTimeout: cmp.Or(t.ElectionTimeout, 500*time.Millisecond),
-		Stagger:         cmp.Or(t.Stagger, 10*time.Millisecond),
+		Heartbeat:       cmp.Or(t.Heartbeat, budget.Heartbeat),
+		Silence:         cmp.Or(t.Silence, budget.LeaderSilence),
+		ElectionTimeout: cmp.Or(t.ElectionTimeout, budget.ElectionTimeout),
+		Stagger:         cmp.Or(t.Stagger, budget.Stagger),
 		RootInterval:    cmp.Or(t.RootInterval, time.Millisecond),
 		OwnDiskWait:     cmp.Or(t.OwnDiskWait, 600*time.Millisecond),
 		SlowSync:        cmp.Or(t.SlowSync, 250*time.Millisecond),

@@ -19,10 +19,11 @@ const (
 
 // The traits of a heartbeat, beside Said. They use the same bits. A resignation may have Beside too.
 const (
-	Excused  Traits = Idle    // the leader knows why it is late, so followers must not start a trial unasked
-	Beside   Traits = Narrow  // the follower gets its entries in time while a quorum does not, so it would lead behind the same line
-	Decisive Traits = Wider   // a voter that passes this trial may oust the leader
-	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
+	Excused  Traits = Idle     // the leader knows why it is late, so followers must not start a trial unasked
+	Beside   Traits = Narrow   // the follower gets its entries in time while a quorum does not, so it would lead behind the same line
+	Decisive Traits = Wider    // a voter that passes this trial may oust the leader
+	Overdue  Traits = SlowDisk // a commit is taking far longer than the round trip to a majority
+	Stalled  Traits = Farther  // writes wait at the leader, and have long got nowhere
 )
 
 // The traits of a ping, beside Said.

@@ -43,7 +43,7 @@ func (c *Core) askForTrial(r *placement.TrialRequest) {
 // beginTrial takes a heartbeat's request. Several heartbeats repeat each.
 func (c *Core) beginTrial(rate uint64, decisive bool) {
 	f := c.following
-	if rate == 0 || f.lost || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.timing.failAfter() {
+	if rate == 0 || c.clock.now < f.deafUntil || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.timing.failAfter() {
 		return
 	}
 	c.pingAt = c.clock.now

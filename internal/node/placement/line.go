@@ -58,8 +58,17 @@ func (h *held) atOnset(f *Facts) bool {
 // Excused tells whether the leader would itself take no first trial for proof just now. Its followers then make none unasked.
 func (m Memory) Excused(f *Facts) bool { return f.blamesNoLine() || !m.held.atOnset(f) }
 
-// blamesNoLine tells whether late entries would have another cause.
-func (f *Facts) blamesNoLine() bool { return f.ShortOfTime || f.Uncommitted < fewPackets && !f.Full }
+// blamesNoLine tells whether late entries would have another cause. A few packets fill no link, but a slow line holds them up too.
+func (f *Facts) blamesNoLine() bool {
+	return f.ShortOfTime || f.Uncommitted < fewPackets && !f.Full && !f.slowBothWays()
+}
+
+// slowBothWays tells whether every quorum needs a voter whose answers are slow on their way back, with no full path to explain that.
+// One of those must be willing to lead. Otherwise behindSlowLinks invites an heir, later.
+func (f *Facts) slowBothWays() bool {
+	prompt := func(v *Voter) bool { return v.LongerBack < f.SuddenDelay()/2 || v.Crowded }
+	return !f.quorum(withLeader, prompt) && slices.ContainsFunc(f.Voters, func(v *Voter) bool { return !prompt(v) && !v.Reluctant })
+}
 
 // lateness is the leader's record of the time for which its entries have been late.
 type lateness struct {

@@ -14,6 +14,7 @@ type Sight struct {
 	Silence    time.Duration // since it last heard the leader
 	LongerBack time.Duration // how much longer than usual the leader's last message was under way
 
+	Overdue    bool // the leader says that of a commit
 	FindsLate  bool // it tells the others that the leader's messages wait in their link
 	QuorumLate bool // a quorum says so
 	FirstLate  bool // of those, this node comes first in the order of campaigns
@@ -72,7 +73,7 @@ func Judge(s *Sight, w Watch) (Verdict, Watch) {
 			return Verdict{Try: max(rate, leastTrialRate)}, w
 		}
 	}
-	return Verdict{Oust: s.ousts()}, w
+	return Verdict{Oust: s.Decided && s.Idle && (s.failsWrites(w) || s.waitsInLink())}, w
 }
 
 func (w *Watch) noteLate(now time.Duration) (onset bool) {
@@ -83,9 +84,14 @@ func (w *Watch) noteLate(now time.Duration) (onset bool) {
 	return onset
 }
 
-func (s *Sight) ousts() bool {
+// failsWrites asks for no cause. But the trouble must have lasted, since a trial passes at once after a short outage of all paths.
+func (s *Sight) failsWrites(w Watch) bool {
+	return s.Overdue && s.FindsLate && s.QuorumLate && s.Now-w.lateSince >= s.ElectionTimeout
+}
+
+func (s *Sight) waitsInLink() bool {
 	// A leader that is paused or busy answers late too. But it falls silent, or what it does say arrives promptly.
 	inLink := s.Silence <= s.Heartbeat && s.LongerBack >= s.SuddenDelay()
 	onlyCold := float64(s.TrialReceived) > 2*float64(s.TrialRate)*s.TrialAge.Seconds()
-	return s.Decided && s.Idle && inLink && (s.QuorumLate || !s.Unasked && !onlyCold)
+	return inLink && (s.QuorumLate || !s.Unasked && !onlyCold)
 }

@@ -19,3 +19,10 @@ It demands twice the leader's rate, and at least 128 KiB. Each piece now has its
 
 **What remains.** A line that is less than twice as wide does not draw the lead. That margin is on purpose: a leader sends more than entries, so an equal line would pass a trial without it.
 Nor does one under 128 KiB/s, even if it would carry the load. So the known issue stays, with `TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad`.
+
+Two later attempts pass that story, and neither was kept.
+
+| attempt | why not |
+|---|---|
+| [One progress timer](../../decisions/one-progress-timer.md), with no trial | A third of the seeds whose pipes are all strained had a needless election. |
+| A trial of at least 64 KiB, not 128 | Thirty seeds with one strain pass. But it leaves every line that is less than twice as wide, and an idle pipe of 1 Mbit/s could then pass against an equal one. |

@@ -1,4 +1,4 @@
-# A leader stays on a line that loses most of its packets (open)
+# A leader stays on a line that loses most of its packets
 
 **Found by** [a review of the fault tests](../../checks/fault-tests-of-0.4.0.md#the-changes-since-9fb2bc5), by a model. [Datagrams](../../decisions/datagrams.md) had removed the leader's rule for a bad line, and its test.
 
@@ -18,7 +18,7 @@ By then the leader had dropped its request, since the far voters were too often 
 
 ## What was tried
 
-**None of these rules is in 0.4.0.** The last works in the simulator, but came too late for the final checks. The hard part is to tell a bad line from a policer within half a second. The waits are of 12 seeds with seven voters and 70% lost.
+**None of these rules was kept.** The last worked in the simulator, but came too late for 0.4.0. The hard part is to tell a bad line from a policer within half a second. The waits are of 12 seeds with seven voters and 70% lost.
 The elections are of the first 30 seeds on narrow, lossy and policed lines.
 
 | a link is lossy if | the leader resigns if | worst wait, s | needless elections |
@@ -34,4 +34,28 @@ The elections are of the first 30 seeds on narrow, lossy and policed lines.
 With the last rule the leader resigns after 0.6 s at the soonest. Its word is mostly lost, so the far voters need up to 0.5 s more to find it silent. That leaves little slack.
 A line that loses packets one way only, or that passes no datagrams, is still left to the trial and to the rule for stuck entries. Those cases were not run, and nor was a bad line on real packets.
 
-**Test.** `TestALeadersBadLineHoldsNoWriteUp` holds 28% to the bound, and expects 70% to fail.
+[One progress timer](../../decisions/one-progress-timer.md) brought the worst of 24 seeds to 2.4 s, and caused needless elections.
+
+## The fix
+
+The followers go by the result, and the trial shows whether another voter would do better. No rule counts lost packets, so none has to tell a bad line from a policer.
+
+- A heartbeat says when a commit is 200 ms later than the round trip to a majority explains. Heartbeats overtake a stalled lane.
+- A follower that has heard so, and whose own ping to the leader is late, tells the others that the leader is late. It used to need a late message to *arrive* for that. A quorum of such voters starts the trial, as before.
+- The voter that passes ousts the leader if commits are still overdue, and the quorum has found it late for 500 ms. The trial goes on though the leader is silent for a moment, or has since declared itself excused.
+
+| with 70% lost, and a fault of 5 s | seeds past 2 s | median, s | worst, s |
+|---|---|---|---|
+| before | 17 of 24 | 4.65 | 4.99 |
+| these rules | 4 of 24 | 1.73 | 2.09 |
+| and one voter's word that the leader is late serves the others, since the last of four heard it up to 1 s after the fault | 0 of 36 | 1.68 | 1.96 |
+| the final code, on new seeds | 0 of 60 | 1.66 | 1.89 |
+
+The first form cost an election when all routes grew by 110 ms. Late followers ping often, so they soon took the longer routes for usual. A follower whose other links are slower too now does not count an overdue commit.
+
+**What it costs.** More trials on paths that are bad for all. Nodes of 0.4.0 neither send nor read the heartbeat's new bit, so a leader of that release stays as before.
+
+**What remains** is `bad-line-left-late`. Noticing takes about 0.6 s, the trial 0.54 s, and the election and a commit 0.55 s, so there is little slack. With half lost, 1 seed of 24 waited 2.07 s.
+With 70% lost only on the way out, 2 of 12 waited up to 2.28 s. The fault suite cannot make one region's line bad, so **none of this has run on real packets.**
+
+**Tests.** `TestALeadersBadLineHoldsNoWriteUp` holds 28%, 50% and 70% to the bound. The last was an expected failure. `TestALeadersLineThatIsBadOneWayHoldsNoWriteUp` has the remainder.

@@ -6,12 +6,12 @@ LATE = "two-seconds"
 
 
 def is_narrow_election(broken):
-    """A leader whose entries stall on a narrow pipe gives up the lead. The known issues of such pipes name that symptom too."""
+    """That is the known issue narrow-pipe-costs-election."""
     return broken["count"] == sum(bool(re.match(r"\S+ a (narrow pipe|policer) cost an election", example)) for example in broken["examples"])
 
 
 def only_lateness(report):
-    """Returns the report's examples of late writes."""
+    """Returns the report's examples of late writes. It leaves an election on a narrow pipe to costs_election."""
     if others := {promise: broken["examples"] for promise, broken in report["violations"].items() if promise != LATE and not is_narrow_election(broken)}:
         worse(json.dumps(others, indent=2))
     need(report["faults"], "the run had no fault")
@@ -24,9 +24,14 @@ def play(command, flags):
     return json.loads((TMP / "run/report.json").read_text())
 
 
+def worst_wait(report):
+    """scripts/known-issues lists these words apart. No limit is put on them, since a crowded machine adds to every wait."""
+    return f"the worst wait with majorities up is {report['worst_able_wait_ns'] / 1e9:.2f} s"
+
+
 def is_late(command, flags):
     report = play(command, flags)
-    verdict(not only_lateness(report), f"the worst wait with majorities up is {report['worst_able_wait_ns'] / 1e9:.2f} s")
+    verdict(not only_lateness(report), worst_wait(report))
 
 
 def stalls(flags):
@@ -35,4 +40,13 @@ def stalls(flags):
     late = only_lateness(report)
     need("too-narrow" in report["faults"], "the pipes were never too narrow")
     waited = [line for log in (TMP / "run/net/nodes").glob("*/log") for line in re.findall(r"an entry has waited \d+s to commit", log.read_text(errors="replace"))]
-    verdict(not late + waited, (late + waited + ["the report names no stall"])[0])
+    verdict(not late + waited, worst_wait(report) + "; " + (late + waited + ["the report names no stall"])[0])
+
+
+def costs_election(flags):
+    """Pipes that are too narrow for every node should cost no election. Late writes are for the other scripts."""
+    report = play("regions", flags)
+    only_lateness(report)
+    need("too-narrow" in report["faults"], "the pipes were never too narrow")
+    elections = [example for broken in report["violations"].values() if is_narrow_election(broken) for example in broken["examples"]]
+    verdict(not elections, (elections + ["the leader stayed"])[0])
