@@ -15,9 +15,9 @@ Each run below has twelve lies. All were on six cores of a crowded machine, and 
 | before | 8 | 484 | 2.42 |
 | the voters' change | 7 | not counted | 2.36 |
 | and the client leaves a deposed leader at once | 1 | 2 | 2.21 |
-| it leaves only once another node knows of a new leader, so that it never gives up its only node | 4, then 1 | not counted, then 1 | 2.46, then 2.002 |
+| it leaves only once another node knows of a new leader, so that it never gives up its only node | 4, then 1 | 8, then 1 | 2.46, then 2.002 |
 
 **What remains.** The next leader wins about 1.15 s after the lie: 0.47 s of stories and silence, 0.18 s to prove them, 0.35 s to disown one and gather pre-votes, and 0.17 s for the votes.
-A client of the liar must then still open a connection to a far node. The last late writes were not traced.
+A client of the liar must then still open a connection to a far node. In the last two runs the latest write of every late spell was a refusal, which goes to a second node after that.
 
 We did not stop voters from giving way to the lost leader, or limit them to once. The liar of this scenario sends no campaign while it lies, so neither could be measured.
