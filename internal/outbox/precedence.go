@@ -137,7 +137,8 @@ func hold(b *batch, ahead []*batch) {
 			nearest = other
 		}
 	}
-	if nearest.held && nearest.hasRoomFor(b, entry.MaxWrites) {
+	tied := slices.ContainsFunc(ahead, func(other *batch) bool { return other != nearest && other.rank == nearest.rank }) // parts of one flight
+	if nearest.held && !tied && nearest.hasRoomFor(b, entry.MaxWrites) {
 		nearest.absorb(b)
 	} else {
 		b.held = true

@@ -1,6 +1,9 @@
 package outbox
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Fate is what the answer to a flight means for one of its writes.
 type Fate struct {
@@ -64,9 +67,14 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 		}
 	}
 	o.requeue(f, repeats) // apart, or the leader would hold the others back for them
-	if len(again) == len(f.Writes) && !f.unordered {
+	switch {
+	case len(again) == len(f.Writes) && !f.unordered:
 		o.recall(f)
-	} else {
+	case slices.ContainsFunc(fates, func(fate Fate) bool { return fate.Step == Denied }):
+		for _, part := range apart(again) {
+			o.requeue(f, part)
+		}
+	default:
 		o.requeue(f, again)
 	}
 	if len(again) > 0 {
