@@ -55,6 +55,7 @@ type shared struct {
 	committed   atomic.Uint64
 	certificate atomic.Pointer[entry.Certificate]
 	hashing     hashing
+	milestones  milestones
 
 	// The ordered goroutine alone uses these.
 	hasher         *treehash.Hasher
@@ -213,6 +214,7 @@ func (l *Ledger) Commit(c *entry.Certificate) {
 	w := l.window.Load()
 	for position := committed; position < c.Size; position++ {
 		e := w.entry(position)
+		l.milestones.bytes += len(e)
 		if l.waypointBytes += len(e); position < l.lightFrom {
 			l.extraWeight += uint64(Weight(e) - 1)
 		}
@@ -222,6 +224,7 @@ func (l *Ledger) Commit(c *entry.Certificate) {
 		b.waypoint.Store(c)
 		l.lastWaypoint, l.waypointBytes, l.extraWeight = c.Size, 0, 0
 	}
+	l.milestones.note(c, l.options.WaypointBytes/milestonesPerWaypoint)
 	l.committed.Store(c.Size)
 	l.certificate.Store(c)
 }

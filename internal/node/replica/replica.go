@@ -208,6 +208,8 @@ func loadMessage(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 	if loaded.Waypoint != nil {
 		end = loaded.Waypoint.Size
 		loaded.Entries = slices.Clone(loaded.Entries[:end-f.From]) // or the rest would stay in memory, and no window counts that
+	} else {
+		loaded.Waypoint = l.Milestone(f.From, end)
 	}
 	if loaded.Before, loaded.Err = l.RootAt(f.From); loaded.Err == nil {
 		loaded.After, loaded.Err = l.RootAt(end)
