@@ -27,14 +27,14 @@ type doubt struct {
 
 // signs counts what has come on the first connection, and on the strands.
 func (l *link) signs() (own, woven uint64) {
-	return l.frames.Load() + l.conn.Pieces(), l.braid.ReceivedBytes()
+	return l.frames.Load() + l.conn.Pieces(), l.deliveredBytes()
 }
 
 // weighDoubt is called at each tick.
 func (l *link) weighDoubt() {
 	d, limit := &l.doubt, doubtTicks
 	own, woven := l.signs()
-	if l.braid.Mails() { // a firewall lets those through again by itself, and handshakes would add to a crowd
+	if woven > 0 && l.braid.Mails() { // a firewall lets those through again by itself, and handshakes would add to a crowd
 		limit = silentTicks
 	} else if woven > 0 {
 		limit--

@@ -84,3 +84,26 @@ func TestALinkWhoseLaneStandsStillIsReplacedInTime(t *testing.T) {
 		t.Error("the second link has not taken over")
 	}
 }
+
+// The first connection has died before it could say that the lanes move, so nothing that the braid brings is delivered.
+func TestABraidThatDeliversNothingKeepsNoLinkUp(t *testing.T) {
+	s := newSilenced(t)
+	conn, _ := net.Pipe()
+	theirs := newLink(t.Context(), conn, greeting{})
+	var sent uint64
+	theirs.braid.Mail(func(payload []byte) uint64 {
+		sent++
+		s.old.braid.ReceiveDatagram(sent, payload)
+		return sent
+	})
+	theirs.braid.ReceiveDatagram(1, nil)
+	go func() { _ = theirs.braid.Run(longTrip) }()
+	for range silentTicks {
+		before := s.old.braid.ReceivedBytes()
+		eventually(t, "a report", func() bool { return s.old.braid.ReceivedBytes() > before })
+		s.watchLinks(false)
+	}
+	if s.old.ctx.Err() == nil {
+		t.Error("the link is kept")
+	}
+}

@@ -61,6 +61,8 @@ type link struct {
 
 	frames  atomic.Uint64 // that have come on conn
 	silence atomic.Int32  // ticks since the last frame came, or -1 while it is being handled
+	// delivers is set once the other side has said on conn that all its lanes have moved.
+	delivers atomic.Bool
 	// outlives is set when another link to the same node ends, until the next frame for the handler comes by this one.
 	outlives atomic.Bool
 
@@ -212,6 +214,7 @@ func (l *link) run(handler Handler) error {
 		receive := func(frame []byte) error { return handler.Receive(l.report.Node, lane, frame) }
 		parts.Go(func() { l.braid.Deliver(int(lane), maxFrameSize, receive) })
 		if lane == Control {
+			l.delivers.Store(true)
 			parts.Go(func() { l.braid.DeliverPulses(receive) })
 		}
 	})
@@ -299,6 +302,15 @@ func (l *link) stalled() (stalled bool) {
 	return stalled
 }
 
+// deliveredBytes counts the braid's signs of life. They are none until conn has said that the lanes have moved: if it died
+// before that, they would keep up a link that delivers nothing.
+func (l *link) deliveredBytes() uint64 {
+	if !l.delivers.Load() {
+		return 0
+	}
+	return l.braid.ReceivedBytes()
+}
+
 // silent is called at each tick, and tells whether the link has been silent for too long.
 func (l *link) silent() bool {
 	braidBytes := l.braid.ReceivedBytes()
@@ -306,7 +318,7 @@ func (l *link) silent() bool {
 		l.braidBytes, l.braidSilence = braidBytes, 0
 	}
 	silence := l.silence.Load()
-	if heard := l.conn.Pieces() + braidBytes; heard != l.heard && silence > 0 { // a large frame may still be arriving
+	if heard := l.conn.Pieces() + l.deliveredBytes(); heard != l.heard && silence > 0 { // a large frame may still be arriving
 		l.silence.CompareAndSwap(silence, 0)
 		l.heard, silence = heard, 0
 	}
