@@ -35,14 +35,16 @@ func expect(t *testing.T, holds bool, f *flow) {
 
 // 250,000 writes that share signatures are 20 MB.
 func TestABacklogLeavesAtOnce(t *testing.T) {
-	each(t, map[string]Quality{"near": {Delay: 40 * ms}, "far and lossy": {Delay: 90 * ms, Loss: 0.01}}, func(t *testing.T, q Quality) {
+	each(t, map[string]Quality{"near": {Delay: 40 * ms}, "far": {Delay: 90 * ms}, "far and lossy": {Delay: 90 * ms, Loss: 0.01}}, func(t *testing.T, q Quality) {
 		q.Width, q.Queue = 1000*Mbit, 50*ms
 		r := newRig(1, q)
 		f := r.flow(0, false)
 		for range 250 {
 			f.send(100_000)
 		}
-		r.run(1500 * ms)
+		if r.run(1100 * ms); q.Loss > 0 {
+			r.run(2 * q.Delay) // a packet that has to be sent again comes a round trip later
+		}
 		expect(t, f.bytes == 25e6, f)
 	})
 }
@@ -127,6 +129,28 @@ func TestALongerRouteIsNotThrottled(t *testing.T) {
 			expect(t, float64(held) < f.offered && max(f.wait(1), f.behind()) < 1500*ms, f)
 		}
 	})
+}
+
+// Others fill the pipe by themselves. The link's delay then grows by 50 ms and it loses a fifth, as on a longer and lossy route.
+func TestAQueueThatOverflowsIsNotTakenForALongerRoute(t *testing.T) {
+	effort.Medium(t)
+	t.Parallel()
+	const width = 10 * Mbit
+	dropped := func(others float64) float64 {
+		r := newRig(1, Quality{Delay: 40 * ms, Width: width, Queue: 50 * ms})
+		f := r.flow(0.3*width, true)
+		r.run(second)
+		r.others(others)
+		r.run(5 * second)
+		f.restart()
+		r.run(5 * second)
+		t.Log(f)
+		return r.there.droppedShare()
+	}
+	if share := dropped(1.25 * width); share > 0.22 {
+		t.Errorf("the pipe drops %.2f, and would drop 0.20 without the link", share)
+	}
+	known.Bug(t, "no-way-for-a-standing-queue", func() error { return known.Excess("the share that a nearly full pipe drops", dropped(0.9*width), 0.05, 0.4) })
 }
 
 func TestADelayThatComesAndGoesThrottlesNothing(t *testing.T) {
