@@ -184,8 +184,8 @@ Unless it says otherwise, its runs had 16 cores of a machine whose load average 
 | `TestFullLinks` | It reads only the leaders' logs, and CI does not run it. | The old script runs beside it. |
 | `TestWithOutboxes`, which is new | After a seed had failed, none drew a log that is full at 2,000 bytes. Later it no longer had to reach an old request that follows another. | It must reach that again. With the small log, 2 seeds of 600 fail, both by the time of a drain, whose limit allows only for processors. `TestOutboxesBesideAFullLog` has that log without the timed drain. **No test times new writes behind a backlog that fills the real 16 MiB,** which large records could do. |
 | The seeds on lines, which are new | They had two strains, and failed. They now have one. | **Not restored.** With two, seed 3 of the first 60 has a write of 2.12 s. The line of `too-narrow-stall` now says so, and `trial-in-a-wide-moment` has the election that they found. |
-| `TestABacklogLeavesAtOnce`, which is new | Its limit rose from 1.1 to 1.5 s before it was committed. | **Not restored.** The far and lossy path takes 1.11 s. The limit is no promise. |
-| `TestAQueueThatOverflowsIsNotTakenForALongerRoute` | It is gone. | **Not restored.** Its path had no limit, grew longer and lost 20%, so it demanded the bug `longer-lossy-route`. The cost is that a voter's link no longer gives way on a pipe that others overflow evenly. |
+| `TestABacklogLeavesAtOnce`, which is new | Its limit rose from 1.1 to 1.5 s before it was committed. | **Restored** where nothing is lost, and a far path of that kind is new. The far and lossy path takes 1.11 s. It gets 1.28 s, which is one round trip more for a packet that is sent again. |
+| `TestAQueueThatOverflowsIsNotTakenForALongerRoute` | It is gone. | **Replaced.** Its path had no limit, grew longer and lost 20%, so it demanded the bug `longer-lossy-route`. It now has a real pipe that others overflow by as much, and the link gives way. On a pipe that they nearly fill [it does not](../bugs/links/no-way-for-a-standing-queue.md#a-voters-link). |
 | `TestNewWritesPassABacklogThatStaysWithTheClient` | The flood must get 45% of the room, where it had to get 60%. | **Not restored,** since the backlog has the 45% of 0.3.0 again, and both cannot hold. Together they still need 90%. |
 
 ### As strict

@@ -1,6 +1,7 @@
-# A link stays on strands that a firewall has forgotten (open)
+# A link stays on strands that a firewall has forgotten (partly fixed)
 
-**The fixes below were built and measured, but are not in 0.4.0.** They came too late for its final checks, and no test of that release shows this bug.
+**Of the five fixes below, only the fourth is in the code.** `TestABraidThatDeliversNothingKeepsNoLinkUp` failed without it. The others gave mixed results.
+In their place, a link that is silent or stuck on dead strands is replaced [within its share of the bound](timers-pass-the-bound.md). That leaves little time for a second fault.
 
 **Found by** runs 12, 17 and 20 of [the third record](../../checks/record-with-datagrams.md), and traced by a model. The record's driver played those faults in a fixed order, with 12 voters in three regions at about 4,000 writes/s.
 

@@ -14,3 +14,8 @@ A joiner does not give way to another sender whose queue stays the same whatever
 No rule can pass both, since the inputs are the same. The link does give way as soon as it lengthens that queue.
 
 Two more paths are as hard to tell from others: [a longer route that loses packets](longer-lossy-route.md), and [a policer](policer-costs-election.md).
+
+## A voter's link
+
+If senders that never slow down take 90% of a pipe, a voter's link takes the overflow for the path's own loss, and adds parity. The pipe then drops 37%, or 4% if they take 80%. If they overflow it by themselves, the link gives way.
+`TestAQueueThatOverflowsIsNotTakenForALongerRoute` has the first as an expected failure. No fix was tried, since a lower ceiling on a path's own loss would throttle [a longer route that loses packets](longer-lossy-route.md).

@@ -30,6 +30,14 @@ With datagrams no stall has been seen. But the old script also fails if any node
 ## A voter that trails commits only at waypoints
 
 A voter that trails cannot use the leader's newest certificate, and the ledger keeps one only for every 1,024 entries or 192 KiB. That is 1.6 s of a whole pipe of 1 Mbit/s.
-In a fix that came too late for 0.4.0, the leader remembers ten certificates a second for a minute, and sends them with the entries on a narrow link. The script's scenario logged the wait in one of two runs before, and in none of three after.
 
-That would not close the issue. Behind a policer with seven voters, two nodes still logged it in one of two runs, which was not traced. And seed 25 of the simulator's seeds on lines has a write of 2.1 s on a pipe of 1 Mbit/s with a queue of 200 ms.
+**Fix.** The ledger remembers a certificate for every 12 KiB of its latest 6 MiB, in memory. Entries that reach no waypoint leave with the last of those.
+The script's scenario logged waits of 3 and 4 s at two nodes before, in both of two runs, and none in three runs after. `TestAFollowerThatTrailsOnANarrowLinkCommitsAsItGoes` failed on the old code.
+
+**Cost.** 512 certificates in memory, and one on the link for every 12 KiB while a node trails.
+
+**What is left.** Seed 25 of the simulator's seeds on lines had a write of 2.1 s on a pipe of 1 Mbit/s with a queue of 200 ms, which was not traced.
+An earlier form of this fix still logged the wait behind a policer in one run of two. This one did not in two, which is too few, so the expected failures stay.
+
+Without datagrams the wait is still logged, and new writes waited 2.2 to 6.1 s after the pipe had widened, in nine runs. Three more attempts made no difference that showed:
+[a new link beside a stuck lane, a quicker second copy](timers-pass-the-bound.md), and [a limit that forgets the width](slow-after-policer.md).

@@ -17,3 +17,5 @@ The third [held back only writes on the same key](../client/order-across-keys.md
 
 **A lead.** The leader could name the denials that it only foresees. The client would send the request again with those writes marked as never to be saved, and the leader could then judge them in their turn and go on.
 That takes two round trips for any number of pairs. It changes the frames, the SDK and the leader, and needs a rule for a marked write that proves valid after a lost reply. It was not built.
+
+The writes of other calls [no longer wait for those round trips](others-wait-for-denials.md).
