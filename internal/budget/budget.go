@@ -10,8 +10,9 @@ import "time"
 const (
 	// Bound is the longest that a valid write may wait while a majority is up and connected.
 	Bound = 2 * time.Second
-	// Trip is the longest round trip for which the chains are added up, and Sync is what they allow for a disk.
+	// Trip is the longest round trip for which the chains are added up.
 	Trip = 180 * time.Millisecond
+	// Sync is what they allow for a disk.
 	Sync = 10 * time.Millisecond
 )
 

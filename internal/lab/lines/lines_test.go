@@ -150,7 +150,9 @@ func TestAQueueThatOverflowsIsNotTakenForALongerRoute(t *testing.T) {
 	if share := dropped(1.25 * width); share > 0.22 {
 		t.Errorf("the pipe drops %.2f, and would drop 0.20 without the link", share)
 	}
-	known.Bug(t, "no-way-for-a-standing-queue", func() error { return known.Excess("the share that a nearly full pipe drops", dropped(0.9*width), 0.05, 0.4) })
+	known.Bug(t, "no-way-for-a-standing-queue", func() error {
+		return known.Excess("the share that a nearly full pipe drops", dropped(0.9*width), 0.05, 0.4)
+	})
 }
 
 func TestADelayThatComesAndGoesThrottlesNothing(t *testing.T) {
