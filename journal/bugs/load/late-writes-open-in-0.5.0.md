@@ -16,6 +16,8 @@ These runs are too few to tell whether the fix has made it worse.
 
 **Likely cause,** from the code, and not from a trace. The recalled requests share busy records, so each follows the one before, and a request that follows takes the same connection (`takeOff`). About a second of writes then sits on one connection whose window the loss has shut. Nothing recalls writes from the entry node itself while it leads.
 
-**No fix has been tried.** One could recall the writes of a single connection. But even a fresh one needs six round trips for 800 KB, so a chain probably has to be spread over several as well.
+**A failed attempt.** Once in 10 s, the client recalled the writes of a far connection that was 300 ms late, and sent them on its others. That passed the test below, but was worse on real processes.
+At 12,000 writes/s on six cores, three such moments took 2.6, 2.3 and 3.7 s without it, and 2.9, 5.0 and 4.9 s with it. It was not kept.
+Even a fresh connection needs six round trips for 800 KB, so a chain probably has to be spread over several as well.
 
 **Test.** `TestAWriteOnAConnectionThatCrawlsIsSentAgainOnAnother` is expected to fail. With fake nodes, a write waits 4.7 s on one connection while another would be quick.

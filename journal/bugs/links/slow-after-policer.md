@@ -1,0 +1,11 @@
+# New writes are late just after a policer has gone (open)
+
+**Found by** the fault suite's `policed`. [The account of datagrams](../../decisions/datagrams.md#after-a-policer) has the cause and four earlier attempts.
+
+**How it shows.** In four runs on six cores, the worst new write waited 1.6, 1.8, 1.9 and 2.7 s. In the last, 14,330 writes had piled up, and took 2.8 s to drain.
+The worst of them spent all but its last 0.4 s in its client or being told "busy".
+
+**A failed attempt.** The limit forgot the width of its last cut, and rose 2.5 times after each clean round trip. Three runs gave 1.6, 1.7 and 1.95 s, which is no gain that shows.
+And a link then overflows a narrow pipe for good: a third of its packets were dropped in `TestALinkFillsAPathAndKeepsItsQueueShort`, which allows 5%. It was not kept.
+
+**Test.** The script `slow-after-policer` is expected to fail.
