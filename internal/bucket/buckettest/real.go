@@ -66,7 +66,9 @@ func (s *Server) NewBucket() bucket.Settings {
 // Make makes a bucket, with another owner than the last ones.
 func (s *Server) Make(b bucket.Settings) {
 	s.t.Helper()
-	if err := s.MakeBucket(context.Background(), path.Base(b.URL), minio.MakeBucketOptions{}); err != nil {
+	err := s.MakeBucket(context.Background(), path.Base(b.URL), minio.MakeBucketOptions{})
+	// A running node's upload may have made a deleted one again. Give shows that it works.
+	if err != nil && minio.ToErrorResponse(err).StatusCode != http.StatusConflict {
 		s.t.Fatalf("making a bucket at %s: %v", s.URL, err)
 	}
 	s.Give(b, fmt.Sprint("n", s.made%99+1))

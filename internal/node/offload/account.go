@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -20,6 +21,7 @@ import (
 type accounts struct {
 	mutex  sync.Mutex
 	own    *bucket.Account // nil until the bucket has answered
+	since  time.Time       // when it first did
 	claims map[string]AccountClaim
 	here   map[string]bool // for the nodes that match only locally, whether their buckets may be on this one's server
 
@@ -40,7 +42,9 @@ func (k *Keeper) findAccount(ctx context.Context, owner string) error {
 	a := &k.accounts
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	maps.Copy(claims, a.claims)
+	if maps.Copy(claims, a.claims); a.own == nil {
+		a.since = time.Now()
+	}
 	a.own, a.claims = &own, claims
 	return nil
 }
@@ -130,6 +134,13 @@ func (a *accounts) mayHaveDropped(node string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return !a.claims[node].KeepsAll
+}
+
+// hasWaited tells whether nodes that have started together would have compared their accounts by now.
+func (a *accounts) hasWaited() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.own != nil && time.Since(a.since) > time.Minute
 }
 
 // uncompared returns the present and coming voters that may have this node's account, for all that it knows.

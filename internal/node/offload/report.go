@@ -54,7 +54,7 @@ func (k *Keeper) Check(causes *protocol.Causes) {
 	} else if rivals := k.lastingRivals(k.accounts.claimants()); len(rivals) > 0 {
 		causes.Add(protocol.CauseBucketShared, "its bucket has the same access key or owner as that of %.200q, and all that one account can delete is one copy; "+
 			"give each member's bucket an account of its own, and each private server a host name of its own", strings.Join(rivals, ", "))
-	} else if unheard := k.uncompared(); len(unheard) > 0 && k.planned.Load().excess > maxExcess && k.probed.Load().err == nil {
+	} else if unheard := k.uncompared(); len(unheard) > 0 && k.accounts.hasWaited() && k.planned.Load().excess > maxExcess && k.probed.Load().err == nil {
 		causes.Add(protocol.CauseBucketShared, "it drops no packs until it has learned whether %.200q have its bucket's account; "+
 			"start or upgrade those nodes, mend their buckets, or retire them", strings.Join(unheard, ", "))
 	}

@@ -7,7 +7,7 @@
 **Cause.** A node that had not answered counted as one with another key.
 
 **Fix.** A node drops nothing until every voter and joiner has once told it its account. It saves all those claims, and not only the matches, so a restart during another member's outage costs nothing.
-It forgets them if its own bucket has another owner at a start, since the others may have made the same move. `status` names the unheard nodes once more than four packs wait.
+It forgets them if its own bucket has another owner at a start, since the others may have made the same move. `status` names the unheard nodes once more than four packs wait, and a minute has passed. Without that minute, nodes that started together warned of each other.
 
 **Where else.** The first node by name could drop under an account where a later node had dropped before, as when it joined afterwards. Each claim now says whether its node has remote packs, and the first waits if so.
 A node of 0.4.0, which refuses the question, counted as separate, and is now unheard.
