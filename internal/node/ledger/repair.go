@@ -13,13 +13,14 @@ const fillBytesPerBase = 64 << 20
 
 // Fill stores whole bundles of old history as a pack, after it has checked them against this ledger's own tree.
 // proof shows the tree at the stretch's end to be consistent with that of a committed size. The caller
-// checks the signatures of the waypoints. Their hole closes once the disk has given them back. Any
-// goroutine may call it.
+// checks the signatures of the waypoints. Their hole closes once the disk has given them back. The ledger
+// keeps the hashes of the holes beside them, so that it can prove them too. Any goroutine may call it.
 func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
 	w, err := l.verify(s, size, proof)
 	if err = cmp.Or(err, l.failed()); err != nil {
 		return err
 	}
+	l.archive.learn(besideProof(w, Span{s.First, s.End()}, size, proof))
 	if _, short := l.archive.catalog.counts(); short > backlogPacks {
 		_, _ = l.tidyOnce() // A failure to write shows below.
 	}

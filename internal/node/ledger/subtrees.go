@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"tidewater.example/tidewater/internal/node/pack"
@@ -105,4 +106,17 @@ func (l *Ledger) LearnHashes(offered map[Subtree]merkle.Hash) (learned int, err 
 	}
 	l.archive.newHoles.Store(true)
 	return learned, l.settle()
+}
+
+// besideProof returns the hashes around a span: those that its own nodes have, and those in a consistency proof from its end to a size.
+func besideProof(nodes merkle.Nodes, span Span, size uint64, proof []merkle.Hash) pack.Hashes {
+	hashes, level := outlineOf(nodes, span), bits.TrailingZeros64(span.End)
+	s := Subtree{Level: level, Index: span.End>>level - 1}
+	if s.Index > 0 && len(proof) > 0 { // The proof begins with the hash of s, and goes on with its path.
+		proof = proof[1:]
+	}
+	for ; len(proof) > 0 && sibling(s).End() <= size; s, proof = parent(s), proof[1:] {
+		hashes[sibling(s)] = proof[0]
+	}
+	return hashes
 }

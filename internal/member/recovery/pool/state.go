@@ -94,9 +94,21 @@ func (s *State) extract(span ledger.Span, maxBytes int) (*ledger.Stretch, error)
 	return &ledger.Stretch{First: span.First, Edge: edge.Hashes(), Entries: s.run.Entries[span.First-s.run.First:][:count]}, nil
 }
 
+// proved is extract, with a proof that the tree at the stretch's end is consistent with the state's.
+func (s *State) proved(span ledger.Span, maxBytes int) (*ledger.Stretch, []merkle.Hash, error) {
+	stretch, err := s.extract(span, maxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	proof, err := merkle.ProveConsistency(s, stretch.End(), s.Start.End())
+	return stretch, proof, err
+}
+
 // Earlier yields a disk's newest history before the start, in stretches of about maxBytes. Each comes with a proof that the
 // tree at its end is consistent with the state's. They cover what the disk has of the segment that it was packing, of the one
 // before that, and of its log: a bucket may have none of those, and a log's entries are in no pack at all.
+// They include the bundle before each older hole. Its proof has the hashes of the hole, which no pack need have, and without
+// which the packs before the hole are of no use.
 // The state of an earlier base comes with the history that that base carries.
 func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] {
 	return func(yield func(*ledger.Stretch, []merkle.Hash) bool) {
@@ -104,6 +116,13 @@ func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] 
 		if l := s.disk; l != nil {
 			packing := min(l.Archived(), first) / l.SegmentEntries()
 			first = (max(packing, 1) - 1) * l.SegmentEntries()
+			for _, hole := range l.Missing() {
+				if hole.First == 0 || hole.First > first {
+					continue
+				} else if stretch, proof, err := s.proved(ledger.Span{First: bundleOf(hole.First - 1), End: hole.First}, maxBytes); err == nil && !yield(stretch, proof) {
+					return
+				}
+			}
 		}
 		for stretch, proof := range s.carried {
 			if stretch.First >= first {
@@ -113,11 +132,7 @@ func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] 
 			}
 		}
 		for first < end {
-			var proof []merkle.Hash
-			stretch, err := s.extract(ledger.Span{First: first, End: end}, maxBytes)
-			if err == nil {
-				proof, err = merkle.ProveConsistency(s, stretch.End(), s.Start.End())
-			}
+			stretch, proof, err := s.proved(ledger.Span{First: first, End: end}, maxBytes)
 			if err != nil { // The disk lacks this bundle.
 				first += 1 << pack.Standard.BundleHeight
 			} else if first = stretch.End(); !yield(stretch, proof) {
