@@ -40,17 +40,30 @@ func Vouch(dir string, subject Subject) (err error) {
 	} else if err != nil {
 		return err
 	}
-	stamp, lender := data.Ledger.Stamp(), data.Lender()
+	stamp, objection := data.Ledger.Stamp(), objectionOfLabels(data)
 	if err := data.Close(); err != nil {
 		return err
 	} else if subject == ForVolumes {
 		return fmt.Errorf("node %s waits for no volume: just start it", n.home.Settings.Name)
 	}
-	return n.vouchBeside(stamp, lender, subject)
+	return n.vouchBeside(stamp, objection, subject)
 }
 
-// vouchBeside takes the stamp of the node's disk, and the other node from which that disk comes, if any.
-func (n *node) vouchBeside(stamp platform.Stamp, lender string, subject Subject) error {
+// objectionOfLabels says how the labels show that a data folder is not the one that the node last ran with, if they do.
+func objectionOfLabels(data *datadir.Data) error {
+	switch lender := data.Lender(); {
+	case lender == datadir.UnknownLender:
+		return errors.New("the data folder came without its labels, so it may be another node's, and lack writes that this node has signed")
+	case lender != "":
+		return fmt.Errorf("the data folder comes from node %s, so it may lack writes that this node has signed", lender)
+	case data.IsOldCopy():
+		return errors.New("the labels show that the data folder is an old copy, so it may lack writes that this node has signed")
+	}
+	return nil
+}
+
+// vouchBeside takes the stamp of the node's disk, and what its labels hold against it.
+func (n *node) vouchBeside(stamp platform.Stamp, objection error, subject Subject) error {
 	name := n.home.Settings.Name
 	if _, err := n.counter.Begin(); err != nil {
 		return err
@@ -62,10 +75,8 @@ func (n *node) vouchBeside(stamp platform.Stamp, lender string, subject Subject)
 	switch {
 	case subject == ForCounter:
 		err = n.counter.VouchForCounter()
-	case lender == datadir.UnknownLender:
-		err = errors.New("the data folder came without its labels, so it may be another node's, and lack writes that this node has signed")
-	case lender != "":
-		err = fmt.Errorf("the data folder comes from node %s, so it may lack writes that this node has signed", lender)
+	case objection != nil:
+		err = objection
 	default:
 		err = n.counter.VouchForDisk(stamp)
 	}

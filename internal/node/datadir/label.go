@@ -35,8 +35,9 @@ type label struct {
 	Node   string   `json:"node"`
 	Part   string   `json:"part"`
 	// Opening counts how often the data folder has been opened while it had volumes. An old copy of a part has a lower number.
-	Opening uint64 `json:"opening"`
-	Lender  lender `json:"lender,omitzero"`
+	Opening  uint64   `json:"opening"`
+	Lender   lender   `json:"lender,omitzero"`
+	Outdated outdated `json:"outdated,omitzero"`
 }
 
 // sighting is what a folder has under the name of the label.
@@ -120,7 +121,7 @@ func refusal(err error) error {
 }
 
 func (c Config) labelOf(part string, list volumeList) label {
-	return label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: list.Opening, Lender: list.lender}
+	return label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: list.Opening, Lender: list.lender, Outdated: list.Outdated}
 }
 
 // writeLabel gives a part its label, unless it has that already or its folder does not exist.

@@ -23,10 +23,7 @@ func (d *Data) Lender() string { return d.volumes.lender.Node }
 
 // findLender returns the zero value if no label shows that the log is another node's.
 func (c Config) findLender(labels map[string]sighting) (lender, error) {
-	found := labels[ledgerPart]
-	if !found.labelled() {
-		found = labels[rootPart]
-	}
+	found := logLabel(labels)
 	// Every release has left a label or a mark in the data folder, and one that leaves a label there has labelled the log first.
 	// So a log that lacks those is a copy, and the folder's own label says nothing of it.
 	copied := !labels[rootPart].present || found.Node == c.Node && found.Lender.Node == "" && found.labelled()

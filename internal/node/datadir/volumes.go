@@ -64,7 +64,8 @@ type volumeList struct {
 	Volumes map[string]volumeKind `json:"volumes"` // by part
 	Opening uint64                `json:"opening"` // of the labels; 0 in an earlier release's list
 	// Counter is the platform counter's last advance at that time. Until the next, a ledger that is behind it has been accepted.
-	Counter platform.Stamp `json:"counter"`
+	Counter  platform.Stamp `json:"counter"`
+	Outdated outdated       `json:"outdated,omitzero"` // as in the labels
 
 	devices []string // the parts that release 0.3.0 found on other devices
 	lender  lender   // of the log; the labels store it
@@ -175,6 +176,9 @@ func (c Config) adopt(found survey) (list volumeList, err error) {
 		return list, err
 	}
 	if list.lender, err = c.findLender(found.labels); err != nil {
+		return list, err
+	}
+	if list.Outdated, err = c.findOutdated(found); err != nil {
 		return list, err
 	}
 	list.Volumes, list.Opening = map[string]volumeKind{}, found.list.Opening
