@@ -15,11 +15,15 @@ import (
 const whereCredentialsGo = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a file of credentials in AWS_SHARED_CREDENTIALS_FILE"
 
 func (s Settings) credentials() *credentials.Credentials {
+	return credentials.New(&keySource{open: s.providers})
+}
+
+func (s Settings) providers() credentials.Provider {
 	sources := []credentials.Provider{&credentials.EnvAWS{}, keysInFile{}, &credentials.FileAWSCredentials{}}
 	if s.Role {
 		sources = append(sources, &credentials.IAM{})
 	}
-	return credentials.NewChainCredentials(sources)
+	return &credentials.Chain{Providers: sources}
 }
 
 // commentedValue is a line whose value a comment follows. The parser would see none after a tab, and would keep a ; that precedes a #.
