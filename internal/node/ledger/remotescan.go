@@ -8,12 +8,12 @@ import (
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
-// salvageRemote is salvage for a damaged pack in the bucket, which may be the last copy. It learns the hashes of the damaged
-// parts, without which the sound ones have no proofs, and copies the records that the index no longer leads to.
-func (l *Ledger) salvageRemote(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) error {
+// Salvage takes what matches the tree from a pack in the bucket that is damaged, short or partly void, and may be the last copy. It learns
+// the hashes of the damaged parts, without which the sound ones have no proofs, and copies the records that no true full pack's index leads to.
+func (l *Ledger) Salvage(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) error {
 	a := l.archive
 	r := a.sweepRemote(&remotePack{Object: o}, remoteSweepBytes, pace)
-	span := spanOf(r.subtree())
+	span := Span{o.Name.First, o.Name.End}
 	unhashed := len(l.unhashed(a.holes.within(span)))
 	unindexed, err := r.learnIndex()
 	if len(l.unhashed(a.holes.within(span))) < unhashed {
@@ -44,12 +44,16 @@ func (l *Ledger) salvageRemote(o pack.Object, signed func(*entry.Certificate) bo
 	return nil
 }
 
-// learnIndex adds to the outline the true hashes in the pack's pages. It tells whether a damaged page describes a part of a hole.
+// learnIndex adds to the outline the true hashes in the pack's pages. It tells whether a damaged page describes a part of a hole,
+// or the page of a short or void pack has a true bundle of one.
 func (r *remoteReader) learnIndex() (unindexed bool, err error) {
-	for _, part := range spanOf(r.subtree()).cut(r.PageHeight) {
+	span := Span{r.pack.Name.First, r.pack.Name.End}
+	for _, part := range span.cut(r.PageHeight) {
 		switch page, err := r.uncheckedPage(part.First); {
 		case err == nil:
 			r.learn(page.Hashes)
+			ofFullPack := span == spanOf(r.subtree()) && r.agrees(page, r.subtree())
+			unindexed = unindexed || !ofFullPack && r.agreesInHole(page, part)
 		case errors.Is(err, fs.ErrNotExist):
 			return false, nil
 		case !errors.Is(err, errDamaged):
@@ -59,6 +63,24 @@ func (r *remoteReader) learnIndex() (unindexed bool, err error) {
 		}
 	}
 	return unindexed, nil
+}
+
+// agrees tells whether a page has the hash that the tree is known to have for a subtree.
+func (a *archive) agrees(page *pack.Page, s Subtree) bool {
+	hash, known := a.hash(s)
+	return known && hash == page.Hashes[s]
+}
+
+// agreesInHole tells whether that holds for any bundle in the holes of a span.
+func (a *archive) agreesInHole(page *pack.Page, span Span) bool {
+	for _, hole := range a.holes.within(span) {
+		for _, bundle := range hole.cut(a.BundleHeight) {
+			if a.agrees(page, Subtree{Level: a.BundleHeight, Index: bundle.First >> a.BundleHeight}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // onlySigned drops the waypoints that are not signed from a source's bundles.

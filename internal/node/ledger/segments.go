@@ -230,7 +230,7 @@ func (l *Ledger) Release(segment Span) {
 func (l *Ledger) Restore(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) error {
 	err := l.restoreIndexed(o, signed, pace)
 	if errors.Is(err, ErrRemoteDamaged) {
-		return errors.Join(err, l.salvageRemote(o, signed, pace))
+		return errors.Join(err, l.Salvage(o, signed, pace))
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
@@ -102,4 +103,18 @@ func (v *inventory) lacks(span copies.Span, onlyChecked bool) []copies.Span {
 		}
 	}
 	return copies.Without([]copies.Span{span}, copies.Union(held))
+}
+
+// within returns the packs that begin in a span.
+func (v *inventory) within(span ledger.Span) (objects []pack.Object) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for first, items := range v.byFirst {
+		for _, it := range items {
+			if span.First <= first && first < span.End {
+				objects = append(objects, it.Object)
+			}
+		}
+	}
+	return objects
 }

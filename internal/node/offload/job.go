@@ -25,6 +25,7 @@ const (
 	recheck action = "read from the bucket"
 	compare action = "compared with the ledger"
 	restore action = "copied from the bucket"
+	salvage action = "searched for missing entries"
 )
 
 // job is one step for one segment.
@@ -40,7 +41,9 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		k.Yield(ctx, bytes/cheaper)
 		return ctx.Err()
 	}
-	if k.isShort(j.pack) {
+	if j.action == salvage {
+		return k.salvage(k.salvageable(j.Segment), pace)
+	} else if k.isShort(j.pack) {
 		return k.uploadPart(ctx, ledger.Span{First: j.pack.Name.First, End: j.pack.Name.End}, pace)
 	}
 	switch j.action {

@@ -73,6 +73,7 @@ type Keeper struct {
 	// Run's goroutine alone uses these. They go by the first position of a segment.
 	busy     map[uint64]context.CancelFunc
 	failures map[uint64]failure
+	salvaged map[uint64]time.Time
 
 	crowds map[action]*crowd // also for that goroutine alone
 }
@@ -90,9 +91,9 @@ var errUnasked = errors.New("the bucket has yet to answer")
 // New returns a Keeper that has yet to run.
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, inventory: inventory{byFirst: map[uint64][]item{}}, busy: map[uint64]context.CancelFunc{}, failures: map[uint64]failure{}}
-	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}}
+	k.crowds = map[action]*crowd{upload: {}, rely: {}, recheck: {}, compare: {}, restore: {}, salvage: {}}
 	k.accounts.claims, k.accounts.here = map[string]AccountClaim{}, map[string]bool{}
-	k.parts.byFirst = map[uint64][]item{}
+	k.parts.byFirst, k.salvaged = map[uint64][]item{}, map[uint64]time.Time{}
 	k.probed.Store(&probe{err: errUnasked})
 	k.planned.Store(&plan{})
 	return k
@@ -144,6 +145,9 @@ func (k *Keeper) end(o outcome) {
 	delete(k.busy, o.First)
 	k.crowds[o.action].end(o.pack.Size, o.took, o.err == nil)
 	f := k.failures[o.First]
+	if o.action == salvage && (o.err == nil || f.times >= maxRechecks) { // The segment's other jobs get their turn.
+		k.salvaged[o.First] = time.Now()
+	}
 	switch {
 	case o.err == nil:
 		delete(k.failures, o.First)

@@ -71,7 +71,7 @@ func newRig(t *testing.T, condition badbucket.Condition) *rig {
 	return newRigOn(t, fullLedger(t, math.MaxUint64), condition)
 }
 
-func newRigOn(t *testing.T, l *ledger.Ledger, condition badbucket.Condition) *rig {
+func newRigOn(t *testing.T, l *ledger.Ledger, condition badbucket.Condition, preparations ...func(*Keeper)) *rig {
 	for _, variable := range badbucket.Credentials {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
@@ -95,6 +95,9 @@ func newRigOn(t *testing.T, l *ledger.Ledger, condition badbucket.Condition) *ri
 	l.UseBucket(r.Store)
 	r.NoteAccount("b1", AccountClaim{})
 	r.NoteAccount("c1", AccountClaim{})
+	for _, prepare := range preparations {
+		prepare(r.Keeper)
+	}
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	running.Go(func() { r.Run(ctx) })

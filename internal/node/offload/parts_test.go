@@ -14,7 +14,16 @@ import (
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
-func TestPastALossTheBucketGetsAllThatIsLeftUpToTheSnapshot(t *testing.T) {
+func TestPastALossTheBucketGetsAllThatIsLeftUpToTheSnapshot(t *testing.T) { checkPartsAreUploaded(t) }
+
+func TestAVoidPackDoesNotStandInForParts(t *testing.T) {
+	checkPartsAreUploaded(t, func(k *Keeper) {
+		k.Recovered = true
+		storePacks(t, k, fullLedger(t, 0), k.Ledger.Segment(1).Span)
+	})
+}
+
+func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) {
 	fs := vfs.NewMem()
 	l := fullLedgerOn(t, fs, math.MaxUint64)
 	path := "ledger/archive/" + l.Segment(1).Full.Name.String()
@@ -35,7 +44,7 @@ func TestPastALossTheBucketGetsAllThatIsLeftUpToTheSnapshot(t *testing.T) {
 		t.Fatalf("it lacks %v of %d", l.Lacking(), l.Archived())
 	}
 	l.AcceptLoss(l.Lacking()[0])
-	r := newRigOn(t, l, badbucket.Condition{})
+	r := newRigOn(t, l, badbucket.Condition{}, preparations...)
 	r.await("the entries that are left", func() bool {
 		packs, err := bucket.ListPacks(t.Context(), r.Store)
 		return err == nil && !slices.ContainsFunc(left, func(at uint64) bool {

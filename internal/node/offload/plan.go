@@ -42,6 +42,9 @@ func (k *Keeper) plan() *plan {
 	for number := k.Ledger.Segments(); number > 0; number-- {
 		s := k.Ledger.Segment(number - 1)
 		sound, damaged := k.inventory.of(s.First)
+		if k.Recovered && s.End > full { // Those may be void, and cannot be compared yet.
+			sound, damaged = nil, nil
+		}
 		if s.Remote != (pack.Object{}) && k.busy[s.First] == nil {
 			lost := taken && !slices.Contains(sound, s.Remote) && !slices.Contains(damaged, s.Remote)
 			if lost || !relies || s.First < spare.First {
@@ -68,8 +71,12 @@ func (k *Keeper) plan() *plan {
 		j, failed := choose(s, sound, damaged, due), k.failures[s.First]
 		if maybeVoid {
 			j.action, j.pack = compare, sound[0]
-		} else if j.action == "" && len(sound) == 0 {
-			j = k.choosePart(s)
+		} else if search, chosen := k.chooseSalvage(s, sound); chosen {
+			j = search
+		} else if len(sound) == 0 && (j.action == "" || j.action == restore && failed.times > 0) { // A void pack never fills a loss.
+			if part := k.choosePart(s); part.action != "" {
+				j = part
+			}
 		}
 		if failed.action != j.action && (failed.action != restore || j.action != rely) { // permit may turn the one into the other.
 			failed = failure{}
@@ -81,7 +88,7 @@ func (k *Keeper) plan() *plan {
 		} else if fillable && len(sound) > 0 {
 			checkable, uncheckable = checkable || canCheck, uncheckable || !canCheck
 		}
-		if !working || !canCheck || s.End > full && j.action != upload || k.busy[s.First] != nil || len(k.busy)+len(p.jobs) >= workers || time.Now().Before(failed.until) {
+		if !working || !canCheck || s.End > full && j.action != upload && j.action != salvage || k.busy[s.First] != nil || len(k.busy)+len(p.jobs) >= workers || time.Now().Before(failed.until) {
 			continue
 		}
 		if j.failed = failed.times; k.permit(&j, asked) && k.crowds[j.action].admit() {

@@ -10,7 +10,7 @@ A joiner then asks its peers for the hash. After a recovery no peer has it.
 **Fix.** `Fill` keeps the hashes of the proof and of the stretch's edge. Each goes through the usual check that it leads to a hash which the node trusts. The ledger's base already stores the hashes around each hole.
 
 **Where else.** A base carries only a disk's newest history, so the hash of an older loss never reached it. It now also carries the bundle before each older hole, with its proof. That needed no change of format.
-`node fill` takes an export's hashes already.
+`node fill` takes an export's hashes already. A bucket may have no such hash, which is [a bug of its own](bucket-lacks-hash-of-lost-range.md).
 
 **Tests.** `TestWhatIsFilledInBesideALossCanBeProved` and `TestABaseCarriesTheHashOfAnOldLoss`. Each failed without its half of the fix.
 
