@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -36,11 +37,21 @@ func verifyUnder(o *receipt.Order, fingerprint string, id entry.ID, r *receipt.R
 
 // recover appends an order that takes the whole history as its base. The members at those indexes sign.
 func (h *history) recover(set entry.NodeSet, signers []int, checkpoints ...*entry.Certificate) *receipt.Order {
+	return h.recoverWith(nil, set, signers, checkpoints...)
+}
+
+// replace is recover for an order that ends the nodes of an earlier one.
+func (h *history) replace(earlier *receipt.Order, set entry.NodeSet, last *entry.Certificate) *receipt.Order {
+	details := governance.Recovery{Ended: []entry.NodeSet{earlier.Lineage.Links[len(earlier.Lineage.Links)-1].Set}}
+	return h.recoverWith(details.Encode(), set, owners, last)
+}
+
+func (h *history) recoverWith(details []byte, set entry.NodeSet, signers []int, checkpoints ...*entry.Certificate) *receipt.Order {
 	base := entry.Base{Size: h.tree.Size(), Edge: must(merkle.EdgeAt(&h.tree, h.tree.Size())).Hashes()}
 	for _, c := range checkpoints {
 		base.Checkpoints = append(base.Checkpoints, merkle.Prefix{Size: c.Size, Root: c.Root})
 	}
-	o := &entry.Order{Plan: entry.Plan{Base: base, Lineage: entry.HashLinks(h.links), Time: h.now(), Set: set, Needs: 4}}
+	o := &entry.Order{Plan: entry.Plan{Base: base, Lineage: entry.HashLinks(h.links), Time: h.now(), Set: set, Needs: 4, Details: details}}
 	for _, m := range h.Members {
 		o.Electors = append(o.Electors, entry.Elector{Name: m.Name, Key: m.GovernanceKey})
 	}
@@ -119,6 +130,17 @@ func (s *story) recoveryScenarios() []scenario {
 	mark := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: marked.Size}}
 	longOrder := long.fork(long.tree.Size()).recover(long.nextSet("n6", "n7", "n8"), owners, append([]*entry.Certificate{s.early, mark}, certificates[2:]...)...)
 	cutOrder := long.fork(long.tree.Size()).recover(long.nextSet("n6", "n7", "n8"), owners, s.early, unlisted)
+
+	// One order of each pair follows a change of nodes, and the other does not.
+	dropping := s.fork(s.early.Size)
+	droppingOrder := dropping.replace(changedOrder, dropping.nextSet("n5", "n9"), s.early)
+	regaining := s.fork(s.middle.Size)
+	regainingOrder := regaining.replace(order, regaining.nextSet("n5", "n9"), s.middle)
+	savedIn := func(of *history, signers ...string) []byte {
+		next := of.fork(of.tree.Size())
+		position := next.note("saved")
+		return next.receipt(position, next.commit(uint64(len(next.links)), false, signers...)).Marshal()
+	}
 	return []scenario{
 		{name: "before-mark-of-order", order: longOrder, receipt: long.receipt(unlisted.Size-2, unlisted).Marshal()},
 		{name: "at-mark-of-order", order: longOrder, receipt: long.receipt(marked.Size-2, marked).Marshal()},
@@ -157,6 +179,10 @@ func (s *story) recoveryScenarios() []scenario {
 		{name: "order-signed-by-too-few-owners", reason: "too-few-signers", order: minority, receipt: first.Marshal()},
 		{name: "order-with-bad-signature", reason: "signature", order: forged, receipt: first.Marshal()},
 		{name: "order-with-earlier-one-slipped-in", reason: "lineage", order: slipped, receipt: first.Marshal()},
+		{name: "under-replaced-order-of-later-set", reason: "void", order: droppingOrder, receipt: savedIn(changed, "n6", "n7")},
+		{name: "under-replaced-order-of-earlier-set", reason: "void", order: regainingOrder, receipt: first.Marshal()},
+		{name: "under-replacing-order-of-earlier-set", reason: "needs-order", order: changedOrder, receipt: savedIn(dropping, "n5", "n9")},
+		{name: "under-replacing-order-of-later-set", reason: "needs-order", order: order, receipt: savedIn(regaining, "n5", "n9")},
 	}
 }
 
@@ -176,6 +202,26 @@ func TestAVoidReceiptWithoutTheOrder(t *testing.T) {
 	known.Bug(t, "void-receipt-without-order", func() error {
 		if _, err := receipt.Verify(lost, id); err == nil {
 			return known.Symptom("a void receipt verifies from the genesis")
+		}
+		return nil
+	})
+}
+
+func TestATrueReceiptWithOnlyTheReplacedOrder(t *testing.T) {
+	first := found(1)
+	last := first.commit(0, false, "n1", "n2", "n3")
+	second, id := first.fork(last.Size), first.Genesis.ID()
+	replaced := first.recover(first.nextSet("n6", "n7", "n8"), owners, last)
+	newest := second.replace(replaced, second.nextSet("n5", "n9"), last)
+	position := second.note("saved")
+	saved := second.receipt(position, second.commit(1, false, "n5", "n9"))
+	must(verifyUnder(newest, fingerprintOf(newest), id, saved, nil, nil))
+	known.Bug(t, "replaced-order-voids-true-receipt", func() error {
+		switch _, err := verifyUnder(replaced, fingerprintOf(replaced), id, must(receipt.Parse(saved.Marshal())), nil, nil); {
+		case errors.Is(err, receipt.ErrVoid):
+			return known.Symptom("a saved write is called void")
+		case !errors.Is(err, receipt.ErrNeedsOrder):
+			return errors.Join(errors.New("the verifier does not ask for the order"), err)
 		}
 		return nil
 	})

@@ -83,11 +83,11 @@ func (t *Trust) branch(a *Anchor) (own *Trust, endedBy *entry.Order, err error) 
 	for _, link := range a.Lineage.Links {
 		if o := t.orderAfter(link.Set.Number - 1); o != nil && link.Fingerprint == nil {
 			own, err = t.before(o).Merge(a.Lineage)
-			return own, o, err
+			return own, o, t.unlessReplaced(a.Lineage, err)
 		}
 	}
 	if own, err = t.Merge(a.Lineage); err != nil || a.Certificate == nil {
-		return own, nil, err
+		return own, nil, t.unlessReplaced(a.Lineage, err)
 	}
 	if o := own.EndedBy(a.Certificate.Checkpoint); o != nil {
 		return own.before(o), o, nil

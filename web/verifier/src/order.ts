@@ -5,8 +5,9 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/
 import { equalBytes } from "@noble/curves/utils.js";
 import { checkAscending, encodeUint, Reader } from "./binary.js";
 import { demand } from "./invalid.js";
+import { parseContainer } from "./json.js";
 import { agree, checkLineage, lineageShape, namesOrder, type Lineage, type Link } from "./lineage.js";
-import { encodeSet, readSet, type NodeSet } from "./nodeset.js";
+import { encodeSet, nodeSetShape, readSet, type NodeSet } from "./nodeset.js";
 import { bytes, list, object, oneOf } from "./shape.js";
 import { isSigned } from "./signature.js";
 import type { Tree } from "./tree.js";
@@ -27,6 +28,8 @@ export interface Order {
   set: NodeSet;
   electors: { name: string; key: Uint8Array }[];
   needs: number;
+  /** The sets that it ends besides those of its lineage, such as that of an order which it replaces. */
+  ended: NodeSet[];
   /** The bytes that the members sign, after the ledger id. */
   plan: Uint8Array;
   consents: { member: string; signature: Uint8Array }[];
@@ -72,7 +75,7 @@ function readOrder(entry: Uint8Array): Order {
   const set = readSet(reader);
   const electors = reader.list(maxElectors, () => ({ name: reader.name(), key: reader.bytes(32) }));
   const needs = reader.integer(maxElectors);
-  reader.sized(entry.length); // details
+  const details: { ended?: unknown } | undefined = parseContainer(reader.text(entry.length));
 
   const signatures = reader.rest();
   const rest = new Reader(signatures);
@@ -91,6 +94,7 @@ function readOrder(entry: Uint8Array): Order {
     set,
     electors,
     needs,
+    ended: list(nodeSetShape)(details?.ended, "details.ended"),
     plan: entry.subarray(2, -signatures.length),
     consents,
   };

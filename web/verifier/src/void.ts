@@ -2,9 +2,9 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { signersOf, type Certificate } from "./certificate.js";
-import { Invalid } from "./invalid.js";
+import { demand, Invalid } from "./invalid.js";
 import { checkLineage, type Lineage } from "./lineage.js";
-import type { NodeSet } from "./nodeset.js";
+import { encodeSet, type NodeSet } from "./nodeset.js";
 import type { Order } from "./order.js";
 import { checkPath, type Tree } from "./tree.js";
 
@@ -18,15 +18,34 @@ export function branch(
   pinned?: Lineage,
 ): { own: Lineage; endedBy?: Order } {
   const before = (whole: Lineage, order: Order) => ({ ...whole, links: whole.links.slice(0, order.set.number - 1) });
+  const check = (against?: Lineage) => {
+    try {
+      return checkLineage(ledger, lineage, against);
+    } catch (error) {
+      if (pinned && error instanceof Invalid && error.reason === "needs-order") checkNotReplaced(lineage, pinned);
+      throw error;
+    }
+  };
   for (const link of lineage.links) {
     const endedBy = pinned?.links[link.set.number - 1]?.installed;
-    if (endedBy && !link.order) return { own: checkLineage(ledger, lineage, before(pinned, endedBy)), endedBy };
+    if (endedBy && !link.order) return { own: check(before(pinned, endedBy)), endedBy };
   }
-  const own = checkLineage(ledger, lineage, pinned);
+  const own = check(pinned);
   const endedBy = own.links
     .slice(certificate.set + (certificate.joint ? 1 : 0))
     .find((link) => link.installed)?.installed;
   return { own: endedBy ? before(own, endedBy) : own, endedBy };
+}
+
+/** Lineages do not show which of two orders is the later, but the later lists the earlier one's nodes as ended. */
+function checkNotReplaced(lineage: Lineage, pinned: Lineage): void {
+  const ended = pinned.links.flatMap((link) => link.installed?.ended ?? []);
+  for (const { order, set, position } of lineage.links) {
+    const isIt = (other: NodeSet) => equalBytes(encodeSet(other), encodeSet(set));
+    const isReplaced = order && ended.some(isIt) && !pinned.links.some((link) => isIt(link.set));
+    const why = `it rests on the recovery order at position ${position}, which the members have replaced`;
+    demand(!isReplaced, "void", `it is void: ${why}`);
+  }
 }
 
 /** Whether something is of the present history. A recovery gives positions out anew, so a size alone never tells. */
