@@ -47,6 +47,7 @@ func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) {
 	r := newRigOn(t, l, badbucket.Condition{}, preparations...)
 	r.await("the entries that are left", func() bool {
 		packs, err := bucket.ListPacks(t.Context(), r.Store)
+		packs = slices.DeleteFunc(packs, func(o pack.Object) bool { return o.Name.First == l.Segment(1).First && !r.isShort(o) }) // void
 		return err == nil && !slices.ContainsFunc(left, func(at uint64) bool {
 			return !slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.First <= at && at < o.Name.End })
 		})
