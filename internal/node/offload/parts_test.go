@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -23,7 +24,18 @@ func TestAVoidPackDoesNotStandInForParts(t *testing.T) {
 	})
 }
 
-func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) {
+func TestASnapshotInTheLedgersLastBundle(t *testing.T) {
+	r := checkPartsAreUploaded(t, func(k *Keeper) { k.Shelved = k.Ledger.Committed })
+	known.Bug(t, "idle-bucket-ends-before-snapshot", func() error {
+		packs, err := bucket.ListPacks(t.Context(), r.Store)
+		if err == nil && !slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.End >= r.Shelved() }) {
+			return known.Symptom("no pack reaches the snapshot at %d", r.Shelved())
+		}
+		return err
+	})
+}
+
+func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) *rig {
 	fs := vfs.NewMem()
 	l := fullLedgerOn(t, fs, math.MaxUint64)
 	path := "ledger/archive/" + l.Segment(1).Full.Name.String()
@@ -52,4 +64,5 @@ func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) {
 			return !slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.First <= at && at < o.Name.End })
 		})
 	})
+	return r
 }
