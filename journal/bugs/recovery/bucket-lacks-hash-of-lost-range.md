@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** a model, in looking for [the same mistake](ops7-install-drops-hashes-of-lost-range.md) elsewhere. It has been shown in a test of the keeper, and not on a running network.
+**Found by** a model, in looking for [the same mistake](ops7-install-drops-hashes-of-lost-range.md) elsewhere. On real nodes, the entries 0 to 95 stayed missing beside a loss of 96 to 127.
 
 **How it shows.** A bucket has the short packs on both sides of a lost range. A new node takes back the later one, but not all of the earlier. At most the entries from the segment's start up to the range stay missing. The rows of the state are kept.
 
