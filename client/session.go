@@ -35,8 +35,8 @@ func (c *Client) regainSession(ctx context.Context) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w; this read needs a majority, since a program on this profile did not end well and may have seen more than it stored. "+
-		"To go on from what it stored, remove %s", err, filepath.Join(c.profile.sessionPath(era(c.Order())), session.Marks))
+	return fmt.Errorf("%w; this read needs a majority, since a program on this profile did not end well or could not write there, and may have seen more than it stored. "+
+		"To go on from what it stored, make the profile writable, and remove %s", err, filepath.Join(c.profile.sessionPath(era(c.Order())), session.Marks))
 }
 
 // sessionPath names the folder of the session in the era of a name. Each recovery gives sizes out anew.

@@ -241,6 +241,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The last changes to consensus, and a record under faults](checks/record-after-liar-fixes.md) | Tails, terms and members' clocks, and a record on cores of its own. |
 | [The clients and connectors of 0.5.0, tested again](checks/documents-and-gateway-tested.md) | clients under faults, and files that wrap a bill |
 | [The operator's tools of 0.5.0, tested again](checks/upgrade-and-recovery-tested.md) | an upgrade under load, and the operator's tools two at a time |
+| [The core under two faults at once, large records and narrow lines](checks/record-with-two-faults.md) | a record with two faults at once, large states, and floods on narrow lines |
 
 ## Measurements
 

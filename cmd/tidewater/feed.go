@@ -46,6 +46,7 @@ If it is emptied, as by logrotate's copytruncate, all the events that it held co
 	flags.StringVar(&query.Node, "node", "", "the node to ask")
 	cmd.MarkFlagsMutuallyExclusive("member", "all")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		target := feed.Aim(os.Stdout)
 		return a.using(query.Node, func(c *client.Client) error {
 			if !*all && !c.Profile().Auditor {
 				query.Member = cmp.Or(query.Member, c.Profile().Name)
@@ -61,7 +62,7 @@ If it is emptied, as by logrotate's copytruncate, all the events that it held co
 				fmt.Print(onlyIf(endsInMidLine(os.Stdout), "\n")) // the handler writes there
 				return readFeed(cmd.Context(), reader, *follow)
 			}
-			return a.printFeed(cmd.Context(), reader, *follow, *cursor)
+			return a.printFeed(cmd.Context(), reader, target, *follow, *cursor)
 		})
 	}
 	cmd.AddCommand(a.feedDoneCommand())
@@ -103,12 +104,12 @@ func readFeed(ctx context.Context, reader *feed.Reader, follow bool) error {
 }
 
 // printFeed prints events as they come. Its JSON is whole even if it fails on the way.
-func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, cursor string) error {
+func (a *app) printFeed(ctx context.Context, reader *feed.Reader, target *feed.Target, follow bool, cursor string) error {
 	out, printed, asList := bufio.NewWriter(os.Stdout), 0, a.json && !follow
 	var output *feed.Output // nil unless what is printed moves a cursor
-	if cursor != "" && feed.CanSettle(os.Stdout) {
+	if cursor != "" && target != nil {
 		var err error
-		if output, err = reader.Output(os.Stdout, func(emptied error) { progress("Note: %v.", emptied) }); err != nil {
+		if output, err = reader.Output(target, func(emptied error) { progress("Note: %v.", emptied) }); err != nil {
 			return exitError{exitNotNow, err}
 		}
 		out.Reset(output)

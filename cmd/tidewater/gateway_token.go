@@ -66,6 +66,9 @@ func (a *app) addToken(cmd *cobra.Command) func(*gateway.NamedTokens, []string) 
 		if err != nil {
 			return wrongCall("%w", err)
 		}
+		if all, _ := tokens.List(); len(all) <= 1 { // The log of writes begins with the first token.
+			gateway.AwaitTokenRecheck()
+		}
 		return a.printf(map[string]string{"name": token.Name, "token": secret}, "%s", secret)
 	}
 }

@@ -57,7 +57,7 @@ func (f *folder) read() error {
 	names, sizes, err := list(f.path)
 	f.largest.Store(slices.Max(sizes))
 	f.abandoned = f.marks.abandoned(names)
-	f.inDoubt.Store(f.abandoned != "" || err != nil)
+	f.inDoubt.Store(f.abandoned != "" || err != nil || files.IsReadOnly(f.path)) // No earlier program could have left a mark there.
 	f.opened.Store(true)
 	return err
 }

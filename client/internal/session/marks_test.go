@@ -1,9 +1,12 @@
 package session
 
 import (
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestASessionIsInDoubtAfterAProgramThatDidNotCloseIt(t *testing.T) {
@@ -46,4 +49,31 @@ func TestASessionIsInDoubtAfterAProgramThatDidNotCloseIt(t *testing.T) {
 		t.Error("the answer to a linearizable read has not ended the doubt")
 	}
 	wantDoubt(false, 0, "after a linearizable read")
+}
+
+func TestASessionThatNoProgramCanStoreIsInDoubt(t *testing.T) {
+	dir := "/proc/sys" // Not even root may write there.
+	if os.Geteuid() != 0 {
+		dir = "/"
+	}
+	if !sessionIn(t, dir).InDoubt() {
+		t.Error("a read-only profile passes for one that has all that was shown")
+	}
+}
+
+func TestASessionThatOneProgramCouldNotStore(t *testing.T) {
+	dir := t.TempDir()
+	first, folder := sessionIn(t, dir), filepath.Join(dir, "session")
+	if err := os.WriteFile(folder, nil, 0o600); err != nil { // so that every write fails, as on a full disk
+		t.Fatal(err)
+	}
+	if first.Observe(72); first.Close() == nil || os.Remove(folder) != nil {
+		t.Fatal("the failure was not reported")
+	}
+	known.Bug(t, "unstored-session-goes-back", func() error {
+		if next := sessionIn(t, dir); !next.InDoubt() && next.MinSize() < 72 {
+			return known.Symptom("the next program takes an older answer")
+		}
+		return nil
+	})
 }

@@ -55,7 +55,7 @@ func (s *Session) move(path string, most uint64) error {
 	return err
 }
 
-// InDoubt tells whether a program that did not end well may have shown more than the profile has kept. Only the
+// InDoubt tells whether a program that did not end well, or could not write, may have shown more than the profile has kept. Only the
 // answer to a linearizable read is then sure not to go back.
 func (s *Session) InDoubt() bool { return s.folder.Load() != nil && s.folder.Load().inDoubt.Load() }
 

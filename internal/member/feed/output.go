@@ -46,16 +46,26 @@ type Output struct {
 	size    int64 // the least that the file must hold
 }
 
-// CanSettle is false for a pipe, a socket or a file that has no name: their reader may die with any amount read and not handled.
-func CanSettle(out *os.File) bool {
-	info, err := out.Stat()
-	return err == nil && (info.Mode().IsRegular() && hasName(info) || info.Mode()&fs.ModeCharDevice != 0)
+// Target is a file that is to take a feed's events, with the name that it had at the program's start.
+type Target struct {
+	out  *os.File
+	name string // empty if the system cannot tell
 }
 
-// Output prepares a file that CanSettle. If that was emptied since the last run, it sets the reader back to the first event that the
+// Aim must come before anything that waits, since a rotation may come at any time. It returns nil for a pipe, a socket or
+// a file that has no name: their reader may die with any amount read and not handled.
+func Aim(out *os.File) *Target {
+	name, _ := files.PresentName(out)
+	if info, err := out.Stat(); err == nil && (info.Mode().IsRegular() && hasName(info) || info.Mode()&fs.ModeCharDevice != 0) {
+		return &Target{out, name}
+	}
+	return nil
+}
+
+// Output prepares a target. If that was emptied since the last run, it sets the reader back to the first event that the
 // file held, and tells report so.
-func (r *Reader) Output(out *os.File, report func(error)) (*Output, error) {
-	r.settles = true
+func (r *Reader) Output(target *Target, report func(error)) (*Output, error) {
+	out := target.out
 	info, err := out.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return &Output{out: out}, err
@@ -64,8 +74,8 @@ func (r *Reader) Output(out *os.File, report func(error)) (*Output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Output{out: out, reader: r}
-	if o.name, err = files.PresentName(out); err == nil {
+	o := &Output{out: out, reader: r, name: target.name}
+	if o.name != "" {
 		_ = files.SyncDir(filepath.Dir(o.name)) // The shell may just have made the file, in a folder that this user cannot open.
 	}
 	// A shell's ">" empties the file at the user's own wish.

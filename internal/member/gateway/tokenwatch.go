@@ -16,6 +16,9 @@ import (
 // tokenRecheck is how long a gateway relies on what it has read of the named tokens.
 const tokenRecheck = time.Second
 
+// AwaitTokenRecheck returns once no running gateway relies on what it has read of the named tokens before the call.
+func AwaitTokenRecheck() { time.Sleep(tokenRecheck) }
+
 // tokenWatch is what a running gateway knows of its named tokens. Any goroutine may use it, and a nil one has none.
 type tokenWatch struct {
 	folder *NamedTokens
