@@ -74,6 +74,11 @@ Elections, replication, changes of the voters and ledger time.
 - [Beside a node of 0.4.0, two slow members of twelve backdated writes](consensus/last6-old-node-hides-right-members.md)
 - [A liar's tail of many root entries holds an even set up long after the liar has gone (open)](consensus/last6-disowning-takes-minutes.md)
 - [Three voters of four commit nothing after a power cut if two have slow clocks (open)](consensus/last6-two-slow-clocks-halt-four.md)
+- [The waits for leaders that fall silent in a row add up (open)](consensus/faults-in-a-row.md)
+- [Ledger time follows the voters' wrong clocks if no member knows better](consensus/most-clocks-wrong-without-members.md)
+- [Pipes that are bad for every node can cost an election (open)](consensus/needless-elections-on-narrow-pipes.md)
+- [Writes are late after a leader that has lied falls silent (open)](consensus/slow-after-a-liar.md)
+- [A leader whose links turn fairly slow leads on for 3 s](consensus/slow-leader-leads-on.md)
 
 ## Links
 
@@ -97,12 +102,14 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A slow relay was kept](links/slow-relay-kept.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
-- [A link stays on strands that a firewall has forgotten (open)](links/forgotten-strands.md)
-- [A leader stays on a line that loses most of its packets (open)](links/leader-stays-on-bad-line.md)
+- [A link stays on strands that a firewall has forgotten (partly fixed)](links/forgotten-strands.md)
+- [A leader stays on a line that loses most of its packets](links/leader-stays-on-bad-line.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 - [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)
 - [A silent first nameserver held up writes, and status called every node down](links/first-nameserver-down.md)
 - [Verdicts died with a spare link, and writes waited 2.2 s](links/lead4-crossed-dials-lose-verdicts.md)
+- [New writes are late just after a policer has gone (open)](links/slow-after-policer.md)
+- [One fault could break the bound by the timers alone](links/timers-pass-the-bound.md)
 
 ## Load
 
@@ -133,6 +140,8 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [After 300 ms of lost packets at the clients, writes waited up to 5 s](load/load4-lost-moment-strands-writes.md)
 - [With history on a slow disk, repeats of old writes held up the receipts of new ones](load/load4-receipts-wait-behind-repeats.md)
 - [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
+- [A backlog that filled the leader's log kept new writes out](load/backlog-fills-log-before-new-writes.md)
+- [A write waited a round trip for each "not now" on other documents](load/others-wait-for-denials.md)
 
 ## Storage
 
@@ -218,13 +227,17 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A restart makes a node forget that it shares its access key](storage/sto6-restart-forgets-shared-key.md)
 - [A node was ready before it had its snapshot from after a loss](storage/ops6-ready-before-snapshot.md)
 - [An export can still give up on lines to buckets of under 1 Mbit/s](storage/export-fails-under-a-megabit.md)
-- [A node drops its packs before it has heard that another has its key](storage/shared-key-unheard.md)
-- [A pack that the node may not open can still stop its start](storage/sto6-denied-pack-stops-start.md)
+- [A node dropped its packs before it had heard that another had its key](storage/shared-key-unheard.md)
+- [A pack that the node might not open stopped its start](storage/sto6-denied-pack-stops-start.md)
 - [A linked export fills the disk of a node with a bucket, and the node stops](storage/sto6-export-fills-the-disk.md)
 - [`node fill` reports success though the bucket cannot give its packs](storage/sto6-fill-trusts-one-byte.md)
-- [Separate servers with the same local name count as one account](storage/sto6-own-servers-called-one.md)
+- [Separate servers with the same local name counted as one account](storage/sto6-own-servers-called-one.md)
 - [An export mended no lost bundle on a disk that was nine tenths full](storage/mend6-export-mends-no-bundle-at-ninety-percent.md)
 - [One start without credentials made another node forget a shared key](storage/mend6-keyless-start-clears-shared-key.md)
+- [A clean stop did not sync the last certificate, so it packed and stored too little](storage/clean-stop-leaves-last-certificate.md)
+- [Buckets under different keys of one account counted as separate copies](storage/one-account-holds-all-buckets.md)
+- [After a small accepted loss, buckets could restore nothing past it](storage/ops7-buckets-restore-nothing-past-loss.md)
+- [A hung credential_process left a dead bucket up, and the node unable to stop](storage/ops7-hung-credential-process.md)
 
 ## Disks
 
@@ -262,6 +275,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [An operator could vouch for a copy of another node's disk, and a saved write was lost](disks/ops4-vouch-takes-another-nodes-disk.md)
 - [An operator could vouch for another node's disk if the copy lacked its labels](disks/vouch-takes-unlabelled-copy.md)
 - [An operator could vouch for another node's unlabelled log if the data folder had kept its label](disks/rcv6-vouch-takes-unlabelled-log-folder.md)
+- [An operator could vouch for a disk that its own labels showed to be old](disks/ops7-vouch-takes-known-old-copy.md)
 
 ## Recovery
 
@@ -323,11 +337,23 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A backup whose packs were all void stopped a plan, with a false reason](recovery/rcv6-only-void-packs-refuse-plan.md)
 - [A plan dropped an installed order, and the writes that it had kept, with no objection](recovery/rcv6-plan-drops-installed-order-silently.md)
 - [A plan could not join states that were damaged in different tables, or in an index](recovery/rcv6-plan-joins-no-pages-of-two-tables.md)
-- [A sound export is called interrupted because of void bundles that an earlier run has left](recovery/rcv6-void-bundles-stay-in-export.md)
-- [An export that had gone on under a replaced order filled no hole (partly open)](recovery/mend6-export-of-replaced-order-fills-nothing.md)
-- [A plan cannot pool the base of an earlier recovery (open)](recovery/mend6-plan-cannot-pool-earlier-base.md)
+- [A sound export was called interrupted because of void bundles that an earlier run had left](recovery/rcv6-void-bundles-stay-in-export.md)
+- [An export that had gone on under a replaced order filled no hole](recovery/mend6-export-of-replaced-order-fills-nothing.md)
+- [A plan could not pool the base of an earlier recovery](recovery/mend6-plan-cannot-pool-earlier-base.md)
 - [The manual promised that recovered nodes of two releases work together](recovery/mend6-recovered-mixed-releases-halt.md)
 - [A verifier without the recovery order accepts a void receipt (open)](recovery/void-receipt-without-order.md)
+- [After a recovery from buckets alone, entries before an accepted loss cannot be proved](recovery/bucket-lacks-hash-of-lost-range.md)
+- [Past an accepted loss, an idle node's bucket ends just before its snapshot](recovery/idle-bucket-ends-before-snapshot.md)
+- [A profile that had read a dropped fork was not warned unless a client was running](recovery/install-misses-dropped-fork.md)
+- [A kept anchor deep in an uncertified tail was called void](recovery/kept-anchor-deep-in-tail.md)
+- [Nodes could not mend their states from copies whose bad pages adjoined](recovery/nodes-join-no-adjoining-pages.md)
+- [A recovery from a sound disk lost the history before an accepted loss](recovery/ops7-install-drops-hashes-of-lost-range.md)
+- [After a recovery from a bucket, the kept entries of its last pack were called lost](recovery/ops7-kept-entries-stay-in-void-pack.md)
+- [A receipt from under a replaced order got no verdict, and the verifier asked for that order](recovery/ops7-replaced-orders-receipt-not-void.md)
+- [A join could not tell which damaged state had a row's latest version](recovery/plan-joins-old-row-under-bad-pages.md)
+- [A plan refused every source that had gone on under a replaced order](recovery/plan-takes-no-export-of-replaced-order.md)
+- [A plan used a bucket's snapshot whole or not at all](recovery/plan-uses-no-part-of-a-snapshot.md)
+- [A verifier that has only a replaced order calls true receipts void](recovery/replaced-order-voids-true-receipt.md)
 
 ## Upgrades
 
@@ -357,6 +383,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [While a node of 0.2.0 leads, members can get round a stricter rule (gone with that release)](upgrades/weaker-rule-under-leader-of-0.2.0.md)
 - [A young ledger's late archive volume is not waited for at the upgrade](upgrades/young-archive-late-at-upgrade.md)
 - [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
+- [A recovered node opened its folder under a release that was not accepted](upgrades/recovered-node-opens-too-soon.md)
 
 ## Client
 
@@ -434,7 +461,10 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A client whose nodes had all retired named no remedy](client/stranded-client-not-told-of-seeds.md)
 - [With a very slow HSM, `status` said that a sound network had lost its majority](client/dev6-slow-hsm-status-says-majority-down.md)
 - [Commands that govern waited without a bound for a profile's hung disk](client/dev6-governing-command-ignores-hung-disk.md)
-- [Commands that read a profile's files themselves wait while its disk hangs](client/profile-files-read-without-bound.md)
+- [Commands that read a profile's files themselves waited while its disk hung](client/profile-files-read-without-bound.md)
+- [A refusal is late after a failover to a bare majority (open)](client/refusals-after-failover.md)
+- [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
+- [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
 
 ## Trade
 
@@ -515,6 +545,9 @@ Bills, credits, documents and bulk issue.
 - [A confirmer accepted, without a version, an amendment that had replaced the one it read](trade/dev6-confirmer-accepts-replaced-amendment.md)
 - [A presentation that 0.4.0 has refused is saved under version 5 (open)](trade/dev6-refused-presentation-saved-after-upgrade.md)
 - [A second bulk issue over the same items crashed the program](trade/dev6-second-bulk-pass-panics.md)
+- [An approval took another document for the filed one](trade/cli7-approval-takes-another-document.md)
+- [An issue committed to a part of its file, and said nothing](trade/cli7-issue-commits-to-part-of-file.md)
+- [A forged bill that held the true one got good title](trade/cli7-wrapped-forgery-gets-good-title.md)
 
 ## Governance
 
@@ -629,6 +662,7 @@ Receipts, the verifiers, exports and the monitor.
 - [An accepted loss was called a fault once its proposal was lost](audit/aud5-lost-proposal-called-fault.md)
 - [A gap with too few votes hid a fork from the audit](audit/aud5-unsettled-loss-hides-fork.md)
 - [A void receipt got no verdict beside a void anchor or export](audit/aud5-void-receipt-gets-no-verdict.md)
+- [`blame` named nobody if its search met an old accepted loss](audit/ops7-blame-stops-at-old-gap.md)
 
 ## Back office
 
@@ -699,7 +733,10 @@ Feeds, lists, the gateway, the console and the commands.
 - [The console voted a member out on an old list of its bills](back-office/con5-vote-on-old-unfinished-business.md)
 - [A write was signed 50 s after its token had been removed](back-office/sdk5-removed-token-writes-on.md)
 - [A bulk issue kept every bill, receipt and result in memory](back-office/bulk-issue-holds-every-bill.md)
-- [A piped cursor that 0.4.0 ran last has no guard after a recovery](back-office/rcv6-old-pipes-mark-skips-new-events.md)
+- [A piped cursor that 0.4.0 had run last had no guard after a recovery](back-office/rcv6-old-pipes-mark-skips-new-events.md)
+- [A feed missed a rename that came as it started](back-office/cli7-feed-misses-rename-at-start.md)
+- [A gateway's log missed the writes just after its first named token](back-office/cli7-log-misses-writes-after-first-token.md)
+- [A manifest issued a bill that its plan had refused](back-office/cli7-manifest-issues-noted-rival.md)
 
 ## Lab
 
@@ -726,3 +763,4 @@ The tests themselves.
 - [Two laws of trade excused more than a successor's presentation](lab/laws-too-wide-for-successors.md)
 - [The test of an upgrade began to fail when its stored network turned a day old](lab/stored-network-turned-a-day-old.md)
 - [The console's check removed files that other builds were embedding](lab/console-check-removed-embedded-files.md)
+- [A test damaged a bundle that one node still had in memory](lab/first-bundle-stayed-in-memory.md)
