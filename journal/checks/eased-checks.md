@@ -16,8 +16,8 @@ A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery 
 | T5: backlogs are not timed in CI | The strict form, with both peaks, is `scripts/long-checks backlogs`. It needs idle cores, so CI still excuses late writes, and nothing else. |
 | T6: full links read only the leaders' logs | `scripts/long-checks full-links` reads every node's log. CI's only policer on real packets is still a script that excuses late writes and elections. |
 | T7: a slow near node | It is `scripts/long-checks near-node`, with the same steps. Its one run, at a load average of 98, **reached no verdict**, since a write timed out. |
-| T8: a pipe that others overflow | Not yet restored. |
-| T9: a backlog's limit of 1.1 s | Not yet restored. |
+| T8: a pipe that others overflow | Restored on a modelled pipe. Where others take 90% of it, the test is an expected failure (`no-way-for-a-standing-queue`). |
+| T9: a backlog's limit of 1.1 s | Restored on clean paths. **The far and lossy path takes 1.11 s, and is allowed 1.28 s,** where it was 1.5 s. |
 | T10: neighbours share one copy | A new story has all neighbours answer late, and a planted bug shows that it needs that rule. It and the story of a crowded link make both old checks, from the first write and with no surge. With no sign of a full line, the leader sends a copy to each on purpose. |
 | T11: `settled-by-later-term` | It is planted on real nodes again, with the review of refusals off, and is caught. |
 | T12: smaller tests for two scripts | Both scripts are back, and hold. CI runs `receipts-on-a-share`, and `scripts/long-checks` the one with 2 million entries. That one's first run, at a load average near 100, could not be set up. |
