@@ -31,7 +31,8 @@ func (k *Keeper) partsWantedUntil(s ledger.Segment) uint64 {
 	} else if s.End <= k.Ledger.Archived() && slices.ContainsFunc(lost, func(l ledger.Span) bool { return l.First < s.End && s.First < l.End }) {
 		return s.End
 	} else if size := k.Shelved(); 0 < size && size <= s.End {
-		return size + certifiedWithin
+		bundle := k.Ledger.BundleEntries() // A pack has only whole ones.
+		return (size + certifiedWithin + bundle - 1) / bundle * bundle
 	}
 	return 0
 }

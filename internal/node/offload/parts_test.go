@@ -66,3 +66,15 @@ func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) *rig {
 	})
 	return r
 }
+
+func TestThePartPastASnapshotEndsWithABundle(t *testing.T) {
+	r := checkPartsAreUploaded(t)
+	r.stop()
+	last := r.Ledger.Segment(r.Ledger.Segments() - 1)
+	for size := last.First; size < r.Ledger.Archived(); size++ {
+		r.Shelved = func() uint64 { return size }
+		if until := r.partsWantedUntil(last); until%r.Ledger.BundleEntries() != 0 || until < size+certifiedWithin {
+			t.Errorf("past a snapshot at %d, a part is to end at %d", size, until)
+		}
+	}
+}
