@@ -35,22 +35,32 @@ func (k *Keeper) findAccount(ctx context.Context, owner string) error {
 	if err != nil {
 		return err
 	}
-	claims := map[string]AccountClaim{}
+	var saved []savedClaim
 	if k.Account().Pending {
-		claims = k.loadClaims(own)
+		saved = k.loadClaims(own)
 	}
 	a := &k.accounts
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if maps.Copy(claims, a.claims); a.own == nil {
+	for _, s := range saved {
+		if _, heard := a.claims[s.node]; !heard {
+			a.claims[s.node] = s.claim
+		}
+		if s.here && a.claims[s.node].sameBucket(s.claim) {
+			a.here[s.node] = true
+		}
+	}
+	if a.own == nil {
 		a.since = time.Now()
 	}
-	a.own, a.claims = &own, claims
+	a.own = &own
 	return nil
 }
 
-// locateNamesakes asks the node's own server for the buckets of the nodes that match only locally.
+// locateNamesakes asks the node's own server for the buckets of the nodes that match only locally. A bucket that has been there
+// and is gone may only have been deleted, so it still counts as there.
 func (k *Keeper) locateNamesakes(ctx context.Context) {
+	defer k.saveClaims()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	a := &k.accounts
@@ -60,7 +70,7 @@ func (k *Keeper) locateNamesakes(ctx context.Context) {
 		return
 	}
 	for node, claim := range a.claims {
-		if _, onlyLocally := claim.matches(node, *a.own); onlyLocally {
+		if _, onlyLocally := claim.matches(node, *a.own); onlyLocally && !a.here[node] {
 			asking.Go(func() {
 				here, err := k.Store.ServerMayHave(ctx, claim.Bucket, usersFolder+"/"+node)
 				a.mutex.Lock()
@@ -100,7 +110,7 @@ func (k *Keeper) NoteAccount(node string, claim AccountClaim) {
 	a := &k.accounts
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if last := a.claims[node]; last.Owner != claim.Owner || last.Bucket != claim.Bucket {
+	if !a.claims[node].sameBucket(claim) {
 		delete(a.here, node)
 	}
 	a.claims[node] = claim
@@ -165,7 +175,7 @@ func (k *Keeper) saveClaims() {
 	note := []byte(own.Owner)
 	a.mutex.Lock()
 	for _, node := range slices.Sorted(maps.Keys(a.claims)) {
-		note = a.claims[node].lasting().Append(entry.AppendBytes(note, node))
+		note = a.claims[node].lasting().Append(entry.AppendBool(entry.AppendBytes(note, node), a.here[node]))
 	}
 	a.mutex.Unlock()
 	if own.Pending || bytes.Equal(note, a.saved) {
@@ -178,17 +188,22 @@ func (k *Keeper) saveClaims() {
 	a.saved = note
 }
 
+type savedClaim struct {
+	node  string
+	here  bool
+	claim AccountClaim
+}
+
 // loadClaims returns the claims that were saved, unless this node's bucket had another owner then. Others may have made the same move.
-func (k *Keeper) loadClaims(own bucket.Account) map[string]AccountClaim {
+func (k *Keeper) loadClaims(own bucket.Account) (claims []savedClaim) {
 	note, err := k.Ledger.Sharers()
 	if err != nil {
 		k.Log.Warn("the node cannot read what it knew of the accounts of the others' buckets, and must ask them again", "cause", err)
 	}
 	note, sameOwner := bytes.CutPrefix(note, []byte(digestOf(k.Name, own.Owner)))
-	claims := map[string]AccountClaim{}
 	for r := entry.NewReader(note); sameOwner && r.Len() > 0 && r.Err() == nil; {
-		if node, claim := string(r.Bytes(math.MaxInt16)), ReadAccountClaim(&r); r.Err() == nil {
-			claims[node] = claim
+		if s := (savedClaim{string(r.Bytes(math.MaxInt16)), r.Bool(), ReadAccountClaim(&r)}); r.Err() == nil {
+			claims = append(claims, s)
 		}
 	}
 	return claims

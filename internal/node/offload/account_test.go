@@ -52,7 +52,10 @@ func claimOf(node, key string) AccountClaim {
 
 // restarts returns a function that starts a1 again, with a key and an owner. It hears b1 and c1, which have no buckets, but not a0.
 func restarts(t *testing.T) func(key, owner string) *Keeper {
-	r := newRig(t, badbucket.Condition{})
+	return restartsOn(t, newRig(t, badbucket.Condition{}))
+}
+
+func restartsOn(t *testing.T, r *rig) func(key, owner string) *Keeper {
 	r.stop()
 	r.Listed = func() []governance.Peer { return nodes("a0 a1 b1 c1") }
 	return func(key, owner string) *Keeper {
@@ -133,5 +136,27 @@ func TestTwoMembersOwnServersUnderOneLocalName(t *testing.T) {
 	must(t, k.Store.Write(t.Context(), usersFolder+"/a0", strings.NewReader("x"), 1))
 	if k.locateNamesakes(t.Context()); k.relies() {
 		t.Error("a node whose object its server has counts as of another account")
+	}
+}
+
+func TestADeletedBucketDoesNotMakeTwoServersOfOne(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	restart := restartsOn(t, r)
+	k := restart("tidewater", "admin")
+	own := k.accounts.own
+	claim := AccountClaim{Key: digestOf("a0", own.Key), Owner: digestOf("a0", own.Owner), Bucket: k.Store.Name()}
+	k.NoteAccount("a0", claim)
+	must(t, k.Store.Write(t.Context(), usersFolder+"/a0", strings.NewReader("x"), 1))
+	k.locateNamesakes(t.Context())
+	r.bucket.Lose(r.bucket.Keys(usersFolder)...)
+	for _, k = range []*Keeper{k, restart("tidewater", "admin")} {
+		if k.locateNamesakes(t.Context()); k.relies() {
+			t.Error("a node whose object its server has had counts as of another account")
+		}
+	}
+	claim.Bucket += "-moved"
+	k.NoteAccount("a0", claim)
+	if shares, _ := k.accounts.shares("a0"); shares {
+		t.Error("the verdict outlasts the other's move to a new bucket")
 	}
 }

@@ -49,3 +49,8 @@ func (c AccountClaim) lasting() AccountClaim {
 	c.KeepsAll = false
 	return c
 }
+
+// sameBucket tells whether nothing shows that a node has moved to another bucket between two claims.
+func (c AccountClaim) sameBucket(other AccountClaim) bool {
+	return c.Owner == other.Owner && c.Bucket == other.Bucket
+}
