@@ -33,6 +33,9 @@ type question struct {
 	deadline time.Duration  // by Client.elapsed; 0 if the context has one
 }
 
+// afterVainRound is a context's key for a func(), which is called whenever all nodes in reach have failed to answer.
+type afterVainRound struct{}
+
 // ask puts a question until accept takes an answer, or time runs out. It is for answers that prove themselves.
 func (c *Client) ask(ctx context.Context, q question, accept func(from *link, body []byte) error) error {
 	q.node = nodeFor(ctx, q.node)
@@ -120,6 +123,9 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(from *li
 		case q.node != "" && c.network.unlisted(q.node):
 			return c.network.obstacle(q.node)
 		case rest == nil:
+			if tell, wanted := ctx.Value(afterVainRound{}).(func()); wanted && last != nil && c.network.triedAll() {
+				tell()
+			}
 			rest, pause = time.After(min(pause, q.timeLeft(c))), min(2*pause, longestPause)
 		}
 		c.network.retake.want(c.elapsed())

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
@@ -15,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -94,23 +97,84 @@ func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
 	})
 }
 
+// closedOverARecovery returns a profile that has seen 8 entries, of which the base shares some.
+func closedOverARecovery(t *testing.T, shared uint64) (*fakes, string) {
+	f, dir := newFakes(t), t.TempDir()
+	c := f.open(dir, client.Options{})
+	for i := range 3 {
+		save(t, c, record(i))
+	}
+	_ = c.Close()
+	same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
+	trust := f.recoverBeside(shared, 12, 12, same.Encode()...)
+	if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
+		t.Fatal(err)
+	}
+	return f, dir
+}
+
+func TestCloseDoesNotWaitForHistoryThatNoNodeHas(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, dir := closedOverARecovery(t, 4)
+		var told []client.Recovery
+		for _, lacking := range []bool{true, false} {
+			f.withholdReceipts(lacking)
+			c := f.open(dir, client.Options{Recovered: func(r client.Recovery) { told = append(told, r) }})
+			save(t, c, record(10))
+			began := time.Now()
+			if _ = c.Close(); time.Since(began) > time.Second || lacking != (len(told) == 0) {
+				t.Errorf("lacking is %t, and Close takes %v and tells %v", lacking, time.Since(began), told)
+			}
+		}
+	})
+}
+
+func (f *fakes) withholdReceipts(withhold bool) {
+	f.change(func() {
+		f.onCall = func(call *fakeCall) bool {
+			if withhold && call.Kind == protocol.KindReceipt {
+				call.fail(protocol.CodeUnavailable)
+				return true
+			}
+			return false
+		}
+	})
+}
+
+func TestAPipeWhoseUnmarkedEventsLayOnADroppedFork(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		for i := range 3 {
+			save(t, c, record(i))
+		}
+		cursor := filepath.Join(t.TempDir(), "cursor")
+		running := openPiped(t, c, cursor)
+		if err := running.CatchUp(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.TakeUp(f.recoverBeside(4, 12, 12))
+		f.withholdReceipts(true)
+		unanswered := openPiped(t, c, cursor)
+		unanswered.Handle = func(context.Context, []client.Event) error { return errors.New("nothing, and gets events") }
+		time.AfterFunc(10*time.Minute, func() { f.withholdReceipts(false) })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(20*time.Minute, cancel).Stop()
+		following := unanswered.Follow(ctx)
+		_, atStart := feed.Open(t.Context(), c, client.Query{}, cursor)
+		for _, err := range []error{following, atStart, running.CatchUp(t.Context())} {
+			if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 1 on") {
+				t.Errorf("the reader is told: %v", err)
+			}
+		}
+	})
+}
+
 func TestAClosedSessionOnTheShorterSideOfAForkThatWasGivenUp(t *testing.T) {
 	for shared, want := range map[uint64][]client.Recovery{4: {{Position: 12, PastBase: true}}, 8: nil} {
 		bubble.Run(t, func(t *testing.T) {
-			f, dir := newFakes(t), t.TempDir()
-			c := f.open(dir, client.Options{})
-			for i := range 3 {
-				save(t, c, record(i))
-			}
-			_ = c.Close()
-			same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
-			trust := f.recoverBeside(shared, 12, 12, same.Encode()...)
-			if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
-				t.Fatal(err)
-			}
+			f, dir := closedOverARecovery(t, shared)
 			var told []client.Recovery
 			for range 2 {
-				c = f.open(dir, client.Options{Recovered: func(r client.Recovery) { told = append(told, r) }})
+				c := f.open(dir, client.Options{Recovered: func(r client.Recovery) { told = append(told, r) }})
 				must(c.Receipt(t.Context(), 1))
 				if _ = c.Close(); !slices.Equal(told, want) {
 					t.Errorf("a session that shares %d of its 8 entries with the base is told %+v", shared, told)
@@ -148,7 +212,7 @@ func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
 			save(t, c, record(10+i))
 		}
 		for range 2 {
-			if err := openPiped(t, c, cursor).CatchUp(t.Context()); !strings.Contains(fmt.Sprint(err), "from position 4 on") {
+			if err := openPiped(t, c, cursor).CatchUp(t.Context()); !strings.Contains(fmt.Sprint(err), "from position 3 on") {
 				t.Errorf("the feed does not tell of void events: %v", err)
 			}
 		}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/internal/installed"
@@ -12,7 +14,8 @@ import (
 // An order does not say whether the history had forked. So a profile asks the new nodes for the checkpoints that it had seen
 // before, and notes in an empty file that it has their answer. Until then, each of its clients asks again.
 
-// forkPatience is how long Close waits for that answer, so that a short command gets it too.
+// forkPatience is how long Close waits for that answer, so that a short command gets it too. It does not wait once every node has
+// failed to give it, since old history may be missing for days.
 const forkPatience = 2 * time.Second
 
 // seekFork calls Options.Recovered in the background if the session was on a side of a fork that the orders have given up.
@@ -22,28 +25,30 @@ func (c *Client) seekFork(trust *receipt.Trust) {
 	}
 	done := make(chan struct{})
 	c.forkSought.Store(&done)
+	release := sync.OnceFunc(func() { close(done) })
+	ctx := context.WithValue(c.life, afterVainRound{}, release)
 	go func() {
 		defer c.background.Done()
-		defer close(done)
+		defer release()
 		for c.Order() == trust {
-			if err := c.tellOfFork(trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
+			if err := c.tellOfFork(ctx, trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
 				return
 			}
 		}
 	}()
 }
 
-func (c *Client) tellOfFork(trust *receipt.Trust) error {
+func (c *Client) tellOfFork(ctx context.Context, trust *receipt.Trust) error {
 	present, asked := installed.EraOf(trust), false
 	note := c.profile.path("compared-" + present.Name())
 	if c.profile.Dir != "" {
-		if _, err := onDisk(c.life, c.disk, func() (os.FileInfo, error) { return os.Stat(note) }); err == nil {
+		if _, err := onDisk(ctx, c.disk, func() (os.FileInfo, error) { return os.Stat(note) }); err == nil {
 			return nil
 		}
 	}
 	for steps, next := range present {
 		then := present[:steps]
-		seen, err := c.seen(c.life, then.Name())
+		seen, err := c.seen(ctx, then.Name())
 		if err != nil {
 			return err
 		}
@@ -51,7 +56,7 @@ func (c *Client) tellOfFork(trust *receipt.Trust) error {
 		if standing != receipt.Stands || seen.Size <= 1 || slices.Contains(next.Base.Checkpoints, seen) {
 			continue // The order itself has settled it.
 		}
-		lacks, err := c.historyLacks(c.life, seen)
+		lacks, err := c.historyLacks(ctx, seen)
 		if asked = true; err != nil || c.Order() != trust {
 			return err
 		} else if lacks {
@@ -60,7 +65,7 @@ func (c *Client) tellOfFork(trust *receipt.Trust) error {
 		}
 	}
 	if asked && !c.options.Ephemeral { // Without the note, the next client only asks again.
-		_, _ = onDisk(c.life, c.disk, func() (bool, error) { return true, os.WriteFile(note, nil, 0o644) })
+		_, _ = onDisk(ctx, c.disk, func() (bool, error) { return true, os.WriteFile(note, nil, 0o644) })
 	}
 	return nil
 }

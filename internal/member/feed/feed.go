@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/ordered"
@@ -41,6 +42,11 @@ func Open(ctx context.Context, c *client.Client, query client.Query, path string
 		}
 	}
 	// With the network down this cannot tell, and reading checks again.
+	if err := r.proveGiven(ctx); client.ResultOf(err) == client.Refused {
+		return nil, err
+	} else if err != nil { // The cursor and the record stay in their era.
+		return r, nil
+	}
 	if err := c.CheckStart(ctx, r.query); client.ResultOf(err) == client.Refused {
 		return nil, err
 	}
@@ -82,6 +88,36 @@ func (r *Reader) checkGiven() (err error) {
 	return err
 }
 
+// proveGiven is checkGiven, and after a recovery also asks the new nodes whether those events lay on a fork that was given up.
+func (r *Reader) proveGiven(ctx context.Context) error {
+	now, _ := parsePlace(r.client.CursorAt(client.Query{Member: r.query.Member}))
+	if r.given == nil || r.given.newest().feed == now.feed {
+		return nil
+	}
+	reached, err := r.client.Resume(r.query, r.given.newest().cursor())
+	if err != nil {
+		return err
+	}
+	return r.client.CheckStart(ctx, reached)
+}
+
+// awaitProof is proveGiven, which it repeats until the nodes answer.
+func (r *Reader) awaitProof(ctx context.Context) error {
+	for {
+		err := r.proveGiven(ctx)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Result == client.Refused || failure.Rule == client.RuleClosed {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(proofPause):
+		}
+	}
+}
+
+const proofPause = 250 * time.Millisecond
+
 // noteGiven records that the events before a position may have been handled from now on.
 func (r *Reader) noteGiven(next uint64) (err error) {
 	if r.path == "" {
@@ -104,7 +140,7 @@ func (r *Reader) Next() uint64 { return r.query.From }
 
 // CatchUp handles at least all that was saved before the call.
 func (r *Reader) CatchUp(ctx context.Context) error {
-	return r.read(ctx, func(ctx context.Context, query client.Query) spans {
+	return r.read(ctx, r.proveGiven, func(ctx context.Context, query client.Query) spans {
 		return func(yield func(*client.Span, error) bool) {
 			now, err := r.client.Get(ctx, client.Read{}) // anew after a recovery, which may have made the ledger shorter
 			if err == nil {
@@ -127,7 +163,7 @@ func (r *Reader) CatchUp(ctx context.Context) error {
 
 // Follow handles events as they commit. The end of ctx is no error.
 func (r *Reader) Follow(ctx context.Context) error {
-	if err := r.read(ctx, r.client.Spans); ctx.Err() == nil {
+	if err := r.read(ctx, r.awaitProof, r.client.Spans); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -159,20 +195,23 @@ func (p page) decoded() page {
 	return p
 }
 
-func (r *Reader) read(ctx context.Context, fetch func(context.Context, client.Query) spans) error {
+func (r *Reader) read(ctx context.Context, prove func(context.Context) error, fetch func(context.Context, client.Query) spans) error {
+	era := r.era()
 	if err := r.checkRecorded(); err != nil {
+		return err
+	} else if err := prove(ctx); err != nil {
 		return err
 	}
 	fetching, stop := context.WithCancel(ctx)
 	defer stop()
-	fetched, era := fetch(fetching, r.query), r.era()
+	fetched := fetch(fetching, r.query)
 	pages := func(yield func(page) bool) {
 		fetched(func(span *client.Span, err error) bool { return yield(page{span: span, err: err}) })
 	}
 	for p := range ordered.Map(pages, spansAhead, page.decoded) {
 		if r.era() != era { // what was fetched ahead may be void
 			stop()
-			return r.read(ctx, fetch)
+			return r.read(ctx, prove, fetch)
 		}
 		if err := r.take(ctx, p); err != nil {
 			stop() // or the loop's end would wait for the next commit

@@ -25,7 +25,7 @@ func (r *Reader) noteUnrecorded(at place) error {
 	_, era, _ := strings.Cut(at.feed, "~")
 	present := installed.EraOf(r.client.Order())
 	if then, follows := present.Back(era); follows && len(then) < len(present) {
-		at.last = present[len(then)].Base.Certified() - 1
+		at.last = min(at.last, present[len(then)].Base.Certified()-1) // Past the cursor it may have been on a fork.
 	}
 	r.unrecorded = &at
 	return store(r.path+unknownSuffix, at.cursor())
