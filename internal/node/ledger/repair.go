@@ -74,18 +74,7 @@ func (l *Ledger) verify(s *Stretch, size uint64, proof []merkle.Hash) (*window, 
 	if err != nil {
 		return nil, err
 	}
-	w, err := s.window(l.options.BundleHeight)
-	if err != nil {
-		return nil, err
-	}
-	ownRoot, err := merkle.Root(w, s.End())
-	if err == nil {
-		err = merkle.CheckConsistency(s.End(), ownRoot, size, root, proof)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("positions %d to %d do not match this node's tree: %w", s.First, s.End(), err)
-	}
-	return w, nil
+	return s.provedWindow(l.options.BundleHeight, merkle.Prefix{Size: size, Root: root}, proof)
 }
 
 // Archived returns the size up to which entries are in packs, or in the archive's holes.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
@@ -34,6 +35,8 @@ func Is(path string) bool {
 // Index reads a base at any position, for a later recovery. Nothing that it gives is checked, so its caller must replay it.
 type Index struct {
 	Start, End uint64 // Start is the size of its state, or 0 if it has none
+	StartRoot  merkle.Hash
+	Carried    []Carried
 	// Certificate is its last, or nil. Confirmed says that its entries have the root which that names.
 	Certificate *entry.Certificate
 	Confirmed   bool
@@ -48,6 +51,13 @@ type Index struct {
 	loaded       *piece
 	entries      [][]byte
 	certificates []*entry.Certificate
+}
+
+// Carried is a stretch of earlier history without its entries, which Read gives.
+type Carried struct {
+	ledger.Span
+	Edge, Proof []merkle.Hash
+	Waypoints   []*entry.Certificate
 }
 
 // piece is about BatchBytes of entries in a row, with the certificates among them.
@@ -68,7 +78,8 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 	}
 	_, err := b.in.Discard(len(fileHeader))
 	tree, atStart := new(merkle.Edge), new(merkle.Edge)
-	var last []byte // entry
+	var last []byte      // entry
+	var stretch *Carried // nil between stretches
 	for begins := true; err == nil; err = cmp.Or(err, ctx.Err()) {
 		if begins {
 			x.pieces = append(x.pieces, piece{before: tree.Clone(), offset: offset()})
@@ -86,16 +97,26 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 			last, p.end, p.len = content, tree.Size(), offset()-p.offset
 			begins = p.len >= BatchBytes
 		case recordCertificate:
-			if c := r.Certificate(); r.Finish("certificate") == nil && c.Size > tree.Size() {
+			c := r.Certificate()
+			if whole := r.Finish("certificate") == nil; whole && stretch != nil {
+				stretch.Waypoints = append(stretch.Waypoints, c)
+			} else if whole && c.Size > tree.Size() {
 				x.Certificate, x.Confirmed = c, false
 			}
 			begins = false
 		case recordEdge:
-			tree, err = treeAfter(readEdge(&r))
+			s := readEdge(&r)
+			stretch = &Carried{Span: ledger.Span{First: s.First}, Edge: s.Edge}
+			tree, err = treeAfter(s)
 		case recordState:
 			x.Start, atStart, err = tree.Size(), tree.Clone(), state.SkipRows(b.in)
+			x.StartRoot, stretch = tree.Root(), nil
 		case recordProof:
-			tree, last = atStart.Clone(), nil
+			if stretch != nil {
+				stretch.End, stretch.Proof = tree.Size(), r.Hashes(entry.MaxPathLength+1)
+				x.Carried = append(x.Carried, *stretch)
+			}
+			tree, last, stretch = atStart.Clone(), nil, nil
 		default:
 			err = ErrDamaged
 		}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery/basefile"
-	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
@@ -44,7 +42,7 @@ func (p *Pool) addBase(ctx context.Context, source *Source, path string) error {
 		p.addLogs(log)
 	}
 	if x.Start > 0 {
-		p.addState(Stored{Source: source, Size: x.Start, base: x, fetch: func(_ context.Context, _ *entry.Root, into state.Config) error {
+		p.addState(Stored{Source: source, Size: x.Start, fetch: func(_ context.Context, _ *entry.Root, into state.Config) error {
 			b, err := x.Reopen()
 			if err != nil || b.Start == nil {
 				return errors.Join(basefile.ErrDamaged, err)
@@ -60,22 +58,3 @@ type earlierBase struct{ *basefile.Index }
 func (b earlierBase) read(from uint64) ([][]byte, []*entry.Certificate, error) { return b.Read(from) }
 
 func (b earlierBase) edgeAt(size uint64) (*merkle.Edge, error) { return b.EdgeAt(size) }
-
-// carried yields the earlier history of the base that the state has come from, as far as that is sound.
-func (s *State) carried(yield func(*ledger.Stretch, []merkle.Hash) bool) {
-	if s.base == nil {
-		return
-	}
-	b, err := s.base.Reopen()
-	if err != nil || b.SkipRows() != nil {
-		return
-	}
-	b.Start = s.Start // so that the proofs are checked against this tree
-	// The index has noted any damage.
-	_ = b.EachEarlier(func(stretch *ledger.Stretch, proof []merkle.Hash) error {
-		if !yield(stretch, proof) {
-			return fs.SkipAll
-		}
-		return nil
-	})
-}

@@ -20,7 +20,6 @@ func (p *Pool) ImportState(ctx context.Context, stored *Stored, into state.Confi
 	if s == nil {
 		return nil, errors.New("the pool lacks the entries or the hashes just before it")
 	}
-	s.base = stored.base
 	m := &mending{pool: p, target: s, scratch: into, opened: []*Stored{stored}}
 	defer m.close()
 	own, err := m.open(ctx, stored, s.root, s, stored.Size)

@@ -2,11 +2,9 @@ package pool
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
@@ -17,7 +15,7 @@ type State struct {
 	Start *ledger.Stretch // it ends with that root entry
 
 	root *entry.Root
-	base *basefile.Index // as in Stored
+	tree merkle.Prefix // at the end of Start
 	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
 	disk   *ledger.Ledger
 	run    *Run
@@ -44,7 +42,7 @@ func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
 	if err != nil {
 		return nil
 	}
-	s := &State{run: p.Stitch(log, edge.Size(), size), hashes: pack.Hashes{}}
+	s := &State{tree: merkle.Prefix{Size: size}, run: p.Stitch(log, edge.Size(), size), hashes: pack.Hashes{}}
 	if s.run.End() < size {
 		return nil
 	}
@@ -58,7 +56,9 @@ func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
 		return nil
 	} else if before, err := merkle.Root(s, size-1); err != nil || before != s.root.Tree {
 		return nil
-	} else if s.Start, err = s.extract(ledger.Span{First: bundleOf(size - 1), End: size}, 0); err != nil {
+	} else if s.Start, err = s.extract(ledger.Span{First: bundleOf(size - 1), End: size}); err != nil {
+		return nil
+	} else if s.tree.Root, err = merkle.Root(s, size); err != nil {
 		return nil
 	}
 	if disk, isDisk := log.reader.(*opened); isDisk {
@@ -81,63 +81,12 @@ func (s *State) Node(level int, index uint64) (merkle.Hash, error) {
 	return hash, err
 }
 
-// extract returns the beginning of a span: about maxBytes from the disk, or one bundle from the entries after the edge.
-func (s *State) extract(span ledger.Span, maxBytes int) (*ledger.Stretch, error) {
-	if span.First < s.run.First {
-		return s.disk.Extract(ledger.Span{First: span.First, End: min(span.End, s.run.First)}, maxBytes)
-	}
+// extract returns the first bundle of a span that lies after the edge.
+func (s *State) extract(span ledger.Span) (*ledger.Stretch, error) {
 	edge, err := merkle.EdgeAt(s, span.First)
 	if err != nil {
 		return nil, err
 	}
 	count := min(span.End-span.First, 1<<pack.Standard.BundleHeight)
 	return &ledger.Stretch{First: span.First, Edge: edge.Hashes(), Entries: s.run.Entries[span.First-s.run.First:][:count]}, nil
-}
-
-// proved is extract, with a proof that the tree at the stretch's end is consistent with the state's.
-func (s *State) proved(span ledger.Span, maxBytes int) (*ledger.Stretch, []merkle.Hash, error) {
-	stretch, err := s.extract(span, maxBytes)
-	if err != nil {
-		return nil, nil, err
-	}
-	proof, err := merkle.ProveConsistency(s, stretch.End(), s.Start.End())
-	return stretch, proof, err
-}
-
-// Earlier yields a disk's newest history before the start, in stretches of about maxBytes. Each comes with a proof that the
-// tree at its end is consistent with the state's. They cover what the disk has of the segment that it was packing, of the one
-// before that, and of its log: a bucket may have none of those, and a log's entries are in no pack at all.
-// They include the bundle before each older hole. Its proof has the hashes of the hole, which no pack need have, and without
-// which the packs before the hole are of no use.
-// The state of an earlier base comes with the history that that base carries.
-func (s *State) Earlier(maxBytes int) iter.Seq2[*ledger.Stretch, []merkle.Hash] {
-	return func(yield func(*ledger.Stretch, []merkle.Hash) bool) {
-		first, end := s.run.First, s.Start.First
-		if l := s.disk; l != nil {
-			packing := min(l.Archived(), first) / l.SegmentEntries()
-			first = (max(packing, 1) - 1) * l.SegmentEntries()
-			for _, hole := range l.Missing() {
-				if hole.First == 0 || hole.First > first {
-					continue
-				} else if stretch, proof, err := s.proved(ledger.Span{First: bundleOf(hole.First - 1), End: hole.First}, maxBytes); err == nil && !yield(stretch, proof) {
-					return
-				}
-			}
-		}
-		for stretch, proof := range s.carried {
-			if stretch.First >= first {
-				break
-			} else if first = max(first, stretch.End()); !yield(stretch, proof) {
-				return
-			}
-		}
-		for first < end {
-			stretch, proof, err := s.proved(ledger.Span{First: first, End: end}, maxBytes)
-			if err != nil { // The disk lacks this bundle.
-				first += 1 << pack.Standard.BundleHeight
-			} else if first = stretch.End(); !yield(stretch, proof) {
-				return
-			}
-		}
-	}
 }

@@ -46,7 +46,8 @@ func TestABaseCarriesTheHashOfAnOldLoss(t *testing.T) {
 		check(errors.Join(err, survivor.Fill(stretch, start.End(), proof)))
 	}
 
-	for stretch, proof := range (&State{Start: start, disk: survivor, run: &Run{First: start.First}}).Earlier(math.MaxInt) {
+	from := &State{Start: start, tree: merkle.Prefix{Size: whole.Size(), Root: whole.Root()}, disk: survivor, run: &Run{First: start.First}}
+	for stretch, proof := range new(Pool).Earlier(from, math.MaxInt) {
 		check(recovered.Fill(stretch, start.End(), proof))
 	}
 	if _, err := merkle.ProveConsistency(recovered, 992, start.End()); err != nil {

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/bucket/snapshot"
-	"tidewater.example/tidewater/internal/member/recovery/basefile"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
 )
@@ -22,7 +21,6 @@ type Stored struct {
 	fetch func(ctx context.Context, root *entry.Root, into state.Config) error
 	// damaged opens what is left of a snapshot whose fetch has failed. It is nil for any other state.
 	damaged func(ctx context.Context) (state.Copy, error)
-	base    *basefile.Index // nil unless it is the start of an earlier base
 }
 
 // States returns the pool's states, the newest first.
