@@ -154,7 +154,9 @@ func TestAPipeWhoseUnmarkedEventsLayOnADroppedFork(t *testing.T) {
 		c.TakeUp(f.recoverBeside(4, 12, 12))
 		f.withholdReceipts(true)
 		unanswered := openPiped(t, c, cursor)
-		unanswered.Handle = func(context.Context, []client.Event) error { return errors.New("nothing, and gets events") }
+		if unanswered.CatchUp(t.Context()) == nil {
+			t.Fatal("the feed goes on before the nodes have answered")
+		}
 		time.AfterFunc(10*time.Minute, func() { f.withholdReceipts(false) })
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.AfterFunc(20*time.Minute, cancel).Stop()
