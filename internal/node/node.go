@@ -70,6 +70,7 @@ type node struct {
 
 	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
 	believed    belief    // of the wall clock, as the last session left it
+	reopened    bool      // this session is not the first
 	installed   bool      // the last session ended by installing a snapshot
 	soughtState bool      // peers have been asked for the state since it was last lost
 	rebuilds    int       // after damage
@@ -164,6 +165,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 			return err
 		}
 		n.Log.Info("reopening the stores", "reason", again.reason)
+		n.reopened = true
 	}
 	return nil
 }

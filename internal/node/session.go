@@ -65,7 +65,9 @@ func (s *session) run(stop context.Context) error {
 	if err := s.checkOrders(); err != nil {
 		return err
 	}
-	if err := s.assemble(); err != nil {
+	stopGuiding := s.guideWhileRebuilding()
+	err := s.assemble()
+	if stopGuiding(); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", settings.Listen)

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -28,6 +30,33 @@ func (n *node) standBy(why func() string) (mesh *peer.Mesh, stop func(), err err
 		accepting.Wait()
 		_ = listener.Close() // The port must be free on return, and accept only begins to close it.
 	}, nil
+}
+
+// briefReplay is too short for a detour to be worth opening.
+const briefReplay = 250 * time.Millisecond
+
+// guideWhileRebuilding stands by during the replay that ends a repair, which may cover the whole ledger, so that clients have
+// their detours. A plain start keeps its port closed, since a node counts as up once that opens.
+func (s *session) guideWhileRebuilding() (stop func()) {
+	if s.data.State.Size() > 0 && !s.reopened || s.data.Ledger.Committed() <= s.data.State.Size() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var standing sync.WaitGroup
+	standing.Go(func() {
+		if !wake.Sleep(ctx, briefReplay) {
+			return
+		}
+		// If the port cannot be had, the session fails on that next.
+		if _, stopStanding, err := s.standBy(func() string { return "it is replaying its ledger" }); err == nil {
+			<-ctx.Done()
+			stopStanding()
+		}
+	})
+	return func() {
+		cancel()
+		standing.Wait()
+	}
 }
 
 func (s *session) serveClosed(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
