@@ -58,6 +58,7 @@ func (w *world) admit(p *process) (judged bool) {
 	}
 	if p.queue.Moved(leading, status.Commit, status.Reach); w.costs.heft > 0 {
 		p.queue.Allow(status.Room)
+		p.queue.AllowFloods(status.Headroom)
 	}
 	for _, t := range p.queue.Take(nil, math.MaxInt) {
 		switch {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/node/consensus"
@@ -40,8 +41,13 @@ func TestOneReadFillsALaggardsWindow(t *testing.T) {
 		s.save(1)
 		reads := s.counts["fetches from the ledger"] - before
 		s.expect(reads == 1, "the leader read %d times for n2", reads)
-		first, third := len(sent.caught[0].Entries), len(sent.caught[2].Entries)
-		s.expect(first < 200 && third > first, "messages should begin small and grow, but have %d and %d entries", first, third)
+		read := sent.caught
+		if read[0].Size > read[1].Size { // the new write, which left before n2 said what it lacks
+			s.expect(len(read[0].Entries) < 200, "the new write came with %d entries", len(read[0].Entries))
+			read = read[1:]
+		}
+		first, third := len(slices.Concat(read[0].Entries...)), len(slices.Concat(read[2].Entries...))
+		s.expect(first <= 12<<10 && third > first, "messages should begin small and grow, but have %d and %d bytes", first, third)
 	})
 }
 

@@ -39,7 +39,7 @@ func (q *Queue[T]) Hurry(member string, awaited func(*T) bool) {
 // hasRoomForOld tells whether the pipeline takes more old writes.
 func (q *Queue[T]) hasRoomForOld(now time.Duration) bool {
 	reach, first := time.Duration(q.reach.Load()), q.old.taken.first
-	return first == nil || now-first.since < reach+maxDelay && q.old.unapplied.Load() < maxOldUnapplied &&
+	return first == nil || !q.linksAreFull() && now-first.since < reach+maxDelay && q.old.unapplied.Load() < maxOldUnapplied &&
 		float64(q.old.weight) < maxOldTaken+max(0, drainPerSecond*reach.Seconds()-float64(q.fresh.weight))
 }
 

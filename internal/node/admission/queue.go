@@ -38,7 +38,8 @@ const (
 	maxDelay = 250 * time.Millisecond
 	// Beyond that, all together may have what fills the round trip to a majority at the most that a leader
 	// can do, and what the rest of a commit's time takes at the peak rate. So neither distance nor a slow
-	// disk holds anyone back, while a flood, which only makes commits queue, does.
+	// disk holds anyone back, while a flood, which only makes commits queue, does. None of this is given while short
+	// links are full, or each delay that a flood caused there would let more of it in.
 	drainPerSecond = 400_000
 	peakPerSecond  = 40_000
 	maxTaken       = 96 << 10
@@ -126,6 +127,8 @@ type Queue[T any] struct {
 	reach        atomic.Int64
 	// room is the weight that the links take beyond what has been applied. All lines' unapplied counts against it.
 	room atomic.Int64
+	// headroom is the weight that may still be applied before short links are full.
+	headroom atomic.Int64
 
 	mu         sync.Mutex
 	lines      map[Line]*line[T]
@@ -139,6 +142,7 @@ type Queue[T any] struct {
 func NewQueue[T any](now func() time.Duration, changed func()) *Queue[T] {
 	q := &Queue[T]{now: now, changed: changed, lines: map[Line]*line[T]{}}
 	q.room.Store(maxTaken)
+	q.headroom.Store(maxTaken)
 	return q
 }
 
@@ -215,8 +219,8 @@ func (c *class[T]) dropCommitted(term, commit uint64) {
 
 // next picks the line with the least in the pipeline, among those that may go. Old writes come last.
 func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
-	shared, late := 0.0, false
-	if reach, first := time.Duration(q.reach.Load()), q.fresh.taken.first; first != nil {
+	shared, late := 0.0, q.linksAreFull()
+	if reach, first := time.Duration(q.reach.Load()), q.fresh.taken.first; first != nil && !late {
 		shared, late = drainPerSecond*reach.Seconds()+peakPerSecond*(now-first.since).Seconds(), now-first.since >= reach+maxDelay
 	}
 	q.narrow = q.unapplied() >= q.room.Load()
@@ -284,6 +288,9 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	if size > 0 && q.room.Load() < maxTaken { // many more may be applied before Allow says so
 		q.room.Add(-int64(t.weight))
 	}
+	if size > 0 && q.headroom.Load() < maxTaken {
+		q.headroom.Add(-int64(t.weight))
+	}
 	t.line.class.unapplied.Add(-int64(t.weight))
 	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || t.line.old || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
 		q.changed()
@@ -307,3 +314,14 @@ func (q *Queue[T]) Allow(bytes int) {
 		q.changed()
 	}
 }
+
+// AllowFloods gives the bytes of entries that would fill the short links to a majority. Past those the log counts as late, so a
+// member that has little in it still gets its turn. Call it after each step of the replica.
+func (q *Queue[T]) AllowFloods(bytes int) {
+	headroom := int64(min(bytes/bytesPerWeight, maxTaken))
+	if q.headroom.Swap(headroom) <= 0 && headroom > 0 && q.held.Load() {
+		q.changed()
+	}
+}
+
+func (q *Queue[T]) linksAreFull() bool { return q.headroom.Load() <= 0 }

@@ -36,3 +36,27 @@ func TestNothingIsTakenWhileTheLinksHaveNoRoom(t *testing.T) {
 		t.Fatal("room lets nothing in")
 	}
 }
+
+func TestTheDelayThatAFloodCausesInShortLinksLetsNoMoreOfItIn(t *testing.T) {
+	l, taken := newLeader(), 0
+	l.AllowFloods(2 * floodShare * bytesPerWeight)
+	for ; l.clock < 900*time.Millisecond; l.clock += 10 * time.Millisecond {
+		l.flood("flooder")
+		taken += l.drain()["flooder"]
+	}
+	if taken != 2*floodShare {
+		t.Errorf("%d writes went into links that %d fill", taken, 2*floodShare)
+	}
+	if l.Offer("quiet", 1, "quiet"); l.drain()["quiet"] != 1 {
+		t.Error("the quiet member waits")
+	}
+	for range 3 {
+		l.Queue.Offer(Line{Member: "behind", Old: true}, 64, "old")
+	}
+	if got := l.drain()["old"]; got != 64 {
+		t.Errorf("a backlog gets %d writes in, and should get one batch", got)
+	}
+	if l.AllowFloods(maxTaken * bytesPerWeight); l.drain()["flooder"] < maxShare {
+		t.Error("links that have emptied still hold the flood back")
+	}
+}

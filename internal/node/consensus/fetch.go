@@ -57,7 +57,9 @@ func (r *replicator) fetchFor(p *progress) {
 		From: p.next, End: r.commit, MaxBytes: p.fitting(r.limits.messageBytes(p.windowBytes)),
 		follower: p.name, inFlight: p.windowBytes, limits: r.limits,
 	}
-	f.limits.WindowBytes = r.windowFor(p)
+	if !p.onShortLink() { // reads are too far apart for that link's window to open
+		f.limits.WindowBytes = r.windowFor(p)
+	}
 	if r.host.awaitsSnapshot(p) {
 		f.limits.WindowBytes = 0 // one message
 	} else if p.width.narrow() || p.width.Crowded {

@@ -48,7 +48,10 @@ type progress struct {
 	nextTree    merkle.Hash // the root at next; zero if not at hand
 	window      []sentAppend
 	windowBytes int
-	carried     int // bytes that it has synced on this link, up to a full window
+	arrived     int // those of windowBytes that it has received
+	flow        flow
+	wasNear     bool // at some time in this term
+	carried     int  // bytes that it has synced on this link, up to a full window
 	sentRound   uint64
 	sentAt      time.Duration
 	certified   uint64 // the size of the last certificate sent

@@ -53,8 +53,8 @@ func (r *replicator) feed(p *progress) {
 // would come long before their certificates, or not fit the follower's log at all. Those that wait in the ledger
 // leave with a certificate, which lets the follower answer its clients as it goes.
 func (r *replicator) windowFor(p *progress) int {
-	if trip := p.link.roundTrip; trip > 0 && trip < leastFarTrip {
-		return r.limits.WindowBytes
+	if p.onShortLink() {
+		return min(p.arrived+r.shortQueue(p), r.limits.WindowBytes)
 	}
 	first := r.limits.WindowBytes / 8
 	// One that is no voter is likely to get a supplier, and one that has only just been linked a relay. What is in its own
@@ -147,6 +147,8 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 	limit := r.limits.messageBytes(p.windowBytes)
 	if r.spares(p) { // only the last entry has a certificate
 		limit = r.limits.MessageBytes
+	} else if p.onShortLink() {
+		limit = min(limit, r.limits.messageBytes(r.windowFor(p)-p.windowBytes))
 	}
 	entries, ok := r.log.Recent(p.next, end, p.fitting(limit))
 	after := p.next + uint64(len(entries))

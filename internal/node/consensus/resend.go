@@ -25,6 +25,7 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 		for _, f := range p.window {
 			if p.match < f.end && f.end <= m.Size {
 				p.delivered += f.bytes
+				p.flow.add(r.clock.now, f.bytes)
 			}
 		}
 		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
@@ -41,6 +42,10 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 		p.carried = min(p.carried+p.window[0].bytes, r.limits.WindowBytes)
 		p.took += (r.clock.since(p.window[0].sentAt) - p.took) / 8
 		p.window = p.window[1:]
+	}
+	p.arrived = 0
+	for i := 0; i < len(p.window) && p.window[i].end <= p.match; i++ {
+		p.arrived += p.window[i].bytes
 	}
 }
 
@@ -68,7 +73,7 @@ func (r *replicator) resend(p *progress) {
 func (r *replicator) restartAt(p *progress, size uint64) {
 	r.epoch++
 	p.epoch, p.next, p.nextTree, p.certified = r.epoch, max(size, 1), merkle.Hash{}, p.commit
-	p.window, p.windowBytes = nil, 0
+	p.window, p.windowBytes, p.arrived = nil, 0, 0
 	p.fetching, p.failedLoads = false, 0
 	p.viaEnd, p.passedAt = 0, 0
 }

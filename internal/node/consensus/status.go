@@ -40,6 +40,7 @@ type Status struct {
 	SealedRoot  merkle.Hash        // the Merkle root there
 	Reach       time.Duration      // the round trip to a majority
 	Room        int                // at the leader, how many more bytes of entries the links to a majority take
+	Headroom    int                // and how many fill the short ones among them, which have no limit
 	Chosen      string             // the leader or, while there is none, whom this node has last given a vote or a pre-vote
 	ChosenTerm  uint64             // in which that node leads, or would
 	Campaigns   bool               // it has asked for votes or pre-votes, and knows no leader
@@ -52,6 +53,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
+		Headroom:  c.headroom(),
 		Campaigns: c.role == Candidate || c.role == PreCandidate,
 		Impaired:  c.leading == nil && (c.record.Impaired(c.clock.now) || c.storageHangs()),
 	}

@@ -20,6 +20,7 @@ type Width struct {
 	Room    int  // bytes that would not wait long
 	Rate    int  // the link's limit, in bytes a second
 	Crowded bool // its path has lately been full, in either direction
+	Short   bool // it is one connection with no limit, and the other fields say nothing
 }
 
 // narrow tells whether a certificate with each heartbeat would take a share of the link that matters.
@@ -32,10 +33,11 @@ var unlimited = Width{Room: math.MaxInt32, Rate: math.MaxInt32}
 
 // gauge is the width of the way to a majority.
 type gauge struct {
-	known bool
-	at    time.Duration
-	rate  int
-	until uint64 // the count of appended bytes at which it has no room
+	known  bool
+	at     time.Duration
+	rate   int
+	until  uint64 // the count of appended bytes at which it has no room
+	fullAt uint64 // and that at which its short links are full; 0 if unknown
 }
 
 // Gauge asks for the width of the links to far followers, if that is due. It may be called before any Ready.
@@ -46,13 +48,16 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 	}
 	l.gauge = gauge{at: now.Elapsed}
 	for _, p := range l.followers {
-		p.width, p.spent = unlimited, 0
+		p.width, p.spent, p.wasNear = unlimited, 0, p.wasNear || p.seemsNear()
 		if carrier := cmp.Or(p.carrier, p); p.link.roundTrip >= leastFarTrip {
 			p.width = ask(carrier.name)
 		}
 		if !p.voter { // no commit waits for it, so its link bounds only its own feed
-			p.width = Width{Room: p.width.Room, Rate: p.width.Rate}
+			p.width = Width{Room: p.width.Room, Rate: p.width.Rate, Short: p.width.Short}
 		}
+	}
+	if headroom, ok := c.ofMajority(c.headroomOf); ok {
+		l.gauge.fullAt = l.sealedBytes + uint64(headroom)
 	}
 	// A path that overflows can hold up every pong. The reach is then 0, though the majority is no nearer.
 	if c.reach < leastFarTrip && (c.reach > 0 || !c.inCrowd()) {

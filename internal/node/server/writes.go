@@ -258,6 +258,7 @@ func (s *Server) Relinked(name string) {
 // Stepped implements pipeline.Front.
 func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough uint64) {
 	s.queue.Allow(status.Room)
+	s.queue.AllowFloods(status.Headroom)
 	last, committed := &s.desk.status, s.Pipeline.Committed() // only this goroutine writes them
 	if committed != s.desk.committed || status.Term != last.Term || status.ChosenTerm != last.ChosenTerm || status.Chosen != last.Chosen || status.Leads != last.Leads || now.Elapsed > s.tickAt {
 		s.tickAt = now.Elapsed + deskTick
