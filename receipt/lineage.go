@@ -118,6 +118,9 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 			if known = &t.lineage.Links[number-1]; identical(*known, link) {
 				continue
 			} else if known.Order != nil && link.Order == nil {
+				if link.Fingerprint != nil && *link.Fingerprint != *known.Fingerprint { // Either order may have replaced the other.
+					return nil, t.unlessReplaced(Lineage{Links: links}, t.checkOrder(link))
+				}
 				return nil, fmt.Errorf("%w: its lineage passes over the recovery order at position %d", ErrVoid, known.Position)
 			}
 		}

@@ -136,6 +136,8 @@ func (s *story) recoveryScenarios() []scenario {
 	droppingOrder := dropping.replace(changedOrder, dropping.nextSet("n5", "n9"), s.early)
 	regaining := s.fork(s.middle.Size)
 	regainingOrder := regaining.replace(order, regaining.nextSet("n5", "n9"), s.middle)
+	retry := s.fork(s.early.Size)
+	retryOrder := retry.replace(order, retry.nextSet("n5", "n9"), s.early)
 	savedIn := func(of *history, signers ...string) []byte {
 		next := of.fork(of.tree.Size())
 		position := next.note("saved")
@@ -173,7 +175,7 @@ func (s *story) recoveryScenarios() []scenario {
 		{name: "past-base", reason: "void", order: order, receipt: old.receipt(lost, past).Marshal()},
 		{name: "past-base-under-lost-transition", reason: "void", order: second, receipt: old.receipt(lost, joint).Marshal()},
 		{name: "beside-tail-of-base", reason: "void", order: order, receipt: deposed.receipt(rival.Size-1, rival).Marshal()},
-		{name: "under-rival-order", reason: "void", order: order, receipt: other.receipt(kept, other.commit(1, false, "n5", "n9")).Marshal()},
+		{name: "under-rival-order", reason: "needs-order", order: order, receipt: other.receipt(kept, other.commit(1, false, "n5", "n9")).Marshal()},
 		{name: "order-with-other-fingerprint", reason: "fingerprint", order: otherOrder, fingerprint: fingerprintOf(order), receipt: first.Marshal()},
 		{name: "order-signed-by-too-few", reason: "too-few-signers", order: tooFew, receipt: first.Marshal()},
 		{name: "order-signed-by-too-few-owners", reason: "too-few-signers", order: minority, receipt: first.Marshal()},
@@ -181,6 +183,8 @@ func (s *story) recoveryScenarios() []scenario {
 		{name: "order-with-earlier-one-slipped-in", reason: "lineage", order: slipped, receipt: first.Marshal()},
 		{name: "under-replaced-order-of-later-set", reason: "void", order: droppingOrder, receipt: savedIn(changed, "n6", "n7")},
 		{name: "under-replaced-order-of-earlier-set", reason: "void", order: regainingOrder, receipt: first.Marshal()},
+		{name: "under-replaced-order-of-same-set", reason: "void", order: retryOrder, receipt: first.Marshal()},
+		{name: "under-replacing-order-of-same-set", reason: "needs-order", order: order, receipt: savedIn(retry, "n5", "n9")},
 		{name: "under-replacing-order-of-earlier-set", reason: "needs-order", order: changedOrder, receipt: savedIn(dropping, "n5", "n9")},
 		{name: "under-replacing-order-of-later-set", reason: "needs-order", order: order, receipt: savedIn(regaining, "n5", "n9")},
 	}
@@ -216,15 +220,9 @@ func TestATrueReceiptWithOnlyTheReplacedOrder(t *testing.T) {
 	position := second.note("saved")
 	saved := second.receipt(position, second.commit(1, false, "n5", "n9"))
 	must(verifyUnder(newest, fingerprintOf(newest), id, saved, nil, nil))
-	known.Bug(t, "replaced-order-voids-true-receipt", func() error {
-		switch _, err := verifyUnder(replaced, fingerprintOf(replaced), id, must(receipt.Parse(saved.Marshal())), nil, nil); {
-		case errors.Is(err, receipt.ErrVoid):
-			return known.Symptom("a saved write is called void")
-		case !errors.Is(err, receipt.ErrNeedsOrder):
-			return errors.Join(errors.New("the verifier does not ask for the order"), err)
-		}
-		return nil
-	})
+	if _, err := verifyUnder(replaced, fingerprintOf(replaced), id, must(receipt.Parse(saved.Marshal())), nil, nil); errors.Is(err, receipt.ErrVoid) || !errors.Is(err, receipt.ErrNeedsOrder) {
+		t.Fatalf("the verifier does not ask for the order: %v", err)
+	}
 }
 
 func TestAReceiptIsVoidIfTheBaseLacksIt(t *testing.T) {

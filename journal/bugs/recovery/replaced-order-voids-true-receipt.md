@@ -1,14 +1,15 @@
 # A verifier that has only a replaced order calls true receipts void
 
-This bug is open.
-
 **Found by** a model, while fixing [the opposite case](ops7-replaced-orders-receipt-not-void.md). It has been shown on the verifier's package, and not on a running network.
 
-**How it shows.** The members replace one recovery order with another. A verifier that still has the first says that receipts from under the second are void. It should ask for that order. Once it has that, they verify.
+**How it showed.** The members replace one recovery order with another. A verifier that still had the first said that receipts from under the second were void. It should have asked for that order.
 
-**Cause.** `Trust.Extend` calls any lineage void that names another order in the place of an installed one, whichever is the later.
+**Cause.** `Trust.Extend` called any lineage void that named another order in the place of an installed one, whichever was the later.
 
-**What a fix takes.** None has been tried. The verdict should be void only if the installed order ends the other's set. That changes a rule of the released format and its vector `under-rival-order`.
-Nodes, clients and the planner also rely on that error to pass over a rival history, so each of those needs a review.
+**Fix.** Such a lineage is void only if an installed order ends the other's nodes. Otherwise it needs its order, which is no verdict. The verifier page does the same.
 
-**Test.** `TestATrueReceiptWithOnlyTheReplacedOrder` is expected to fail.
+**Where else.** Nodes and clients refuse a lineage for either error. By the code, the planner passed over such a receipt in silence, as one that an earlier recovery had dealt with. It now asks for the order or for `--replaces`, as it does for any order that it lacks.
+
+**Test.** `TestATrueReceiptWithOnlyTheReplacedOrder` was an expected failure before. Both verifiers run the vectors `under-replaced-order-of-same-set` and `under-replacing-order-of-same-set`.
+
+**Cost.** A rule of the format changes: the vector `under-rival-order`, in which neither order ends the other, gives `needs-order` where it gave `void`.

@@ -71,7 +71,8 @@ export function checkLineage(ledger: string, lineage: Lineage, pinned?: Lineage)
     const known = pinned?.links[previous.set.number];
     within(`the change to node set ${previous.set.number + 1}`, () => {
       checkSet(set, previous.set.number + 1);
-      if (known?.installed) {
+      // If it names another order, either may have replaced the other.
+      if (known?.installed && (!link.order || equalBytes(link.order, known.order!))) {
         const message = `its lineage passes over the recovery order at position ${known.position}, so it is void`;
         demand(namesOrder(link, known.order!) && agree(known, link), "void", message);
         link = known;
