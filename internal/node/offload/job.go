@@ -42,7 +42,7 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		return ctx.Err()
 	}
 	if j.action == salvage {
-		return k.salvage(k.salvageable(j.Segment), pace)
+		return k.salvage(ctx, j.Segment, pace)
 	} else if k.isShort(j.pack) {
 		return k.uploadPart(ctx, ledger.Span{First: j.pack.Name.First, End: j.pack.Name.End}, pace)
 	}

@@ -76,6 +76,8 @@ type Keeper struct {
 	salvaged map[uint64]time.Time
 
 	crowds map[action]*crowd // also for that goroutine alone
+
+	tail tail // for keepSupplements alone
 }
 
 // failure is how a segment's last jobs have failed, in a row.
@@ -105,6 +107,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { k.watch(ctx) })
 	running.Go(func() { k.scrub(ctx) })
+	running.Go(func() { k.keepSupplements(ctx) })
 	ended := make(chan outcome, workers)
 	for {
 		began := time.Now()
@@ -167,6 +170,12 @@ func (k *Keeper) self() (governance.Peer, bool) {
 		return listed[i], true
 	}
 	return governance.Peer{Name: k.Name}, false
+}
+
+// isWorking tells whether the bucket answers, and is still the node's to write to.
+func (k *Keeper) isWorking() bool {
+	self, _ := k.self()
+	return k.Store.down.Load() == nil && k.probed.Load().err == nil && self.Role != governance.Retired
 }
 
 // rivals returns the nodes whose copy may be in this node's bucket, or under its account.

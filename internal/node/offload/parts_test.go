@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -26,13 +26,17 @@ func TestAVoidPackDoesNotStandInForParts(t *testing.T) {
 
 func TestASnapshotInTheLedgersLastBundle(t *testing.T) {
 	r := checkPartsAreUploaded(t, func(k *Keeper) { k.Shelved = k.Ledger.Committed })
-	known.Bug(t, "idle-bucket-ends-before-snapshot", func() error {
-		packs, err := bucket.ListPacks(t.Context(), r.Store)
-		if err == nil && !slices.ContainsFunc(packs, func(o pack.Object) bool { return o.Name.End >= r.Shelved() }) {
-			return known.Symptom("no pack reaches the snapshot at %d", r.Shelved())
-		}
-		return err
+	var tails []bucket.Supplement
+	r.await("the supplements", func() bool {
+		tails, _ = bucket.Tails.List(t.Context(), r.Store)
+		outlines, _ := bucket.Outlines.List(t.Context(), r.Store)
+		return len(tails) > 0 && len(outlines) > 0
 	})
+	data, err := tails[0].Read(t.Context(), r.Store)
+	must(t, err)
+	if s := ledger.ReadStretch(new(entry.NewReader(data))); s.First > r.Ledger.Archived() || s.End() != r.Shelved() || s.Waypoints[0].Size != s.End() {
+		t.Errorf("the tail goes from %d to %d, and the snapshot is at %d", s.First, s.End(), r.Shelved())
+	}
 }
 
 func checkPartsAreUploaded(t *testing.T, preparations ...func(*Keeper)) *rig {

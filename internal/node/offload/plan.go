@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
 )
@@ -31,8 +30,7 @@ type plan struct {
 // plan goes over the segments from the newest. It gives up the remote packs that count no longer.
 func (k *Keeper) plan() *plan {
 	p, full := &plan{resting: map[uint64]bool{}}, k.Ledger.Archived()
-	self, _ := k.self()
-	working := k.Store.down.Load() == nil && k.probed.Load().err == nil && self.Role != governance.Retired
+	working := k.isWorking()
 	relies, spare, taken, asked := k.goesOnRelying(), k.Spare(), k.inventory.isTaken(), k.Census() != nil
 	if k.probed.Load().err != nil {
 		clear(k.failures) // They were no fault of their packs.

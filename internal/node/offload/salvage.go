@@ -2,6 +2,7 @@ package offload
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -41,8 +42,12 @@ func (k *Keeper) chooseSalvage(s ledger.Segment, sound []pack.Object) (j job, du
 	return job{Segment: s, action: salvage, pack: objects[0]}, true
 }
 
-func (k *Keeper) salvage(objects []pack.Object, pace func(int) error) (failed error) {
-	for _, o := range objects {
+func (k *Keeper) salvage(ctx context.Context, s ledger.Segment, pace func(int) error) error {
+	outlines, failed := k.outlinesOf(ctx, s)
+	for _, o := range k.salvageable(s) {
+		for _, outline := range outlines { // The last object may have brought the hash that one leads to.
+			failed = errors.Join(failed, k.Ledger.LearnOutline(outline))
+		}
 		failed = errors.Join(failed, k.Ledger.Salvage(o, k.Signed, pace))
 	}
 	return failed

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
@@ -71,11 +70,13 @@ func TestPartsComeBackFromABucket(t *testing.T) {
 		return missing[len(missing)-1].End == 16
 	})
 	r.stop()
-	must(t, r.salvage(r.salvageable(r.Ledger.Segment(0)), func(int) error { return nil })) // The stop may have cut that job short.
-	known.Bug(t, "bucket-lacks-hash-of-lost-range", func() error {
-		if r.Ledger.Lacking()[0].First < 12 {
-			return known.Symptom("the entries before the loss are in the bucket, and cannot be proved")
-		}
-		return nil
-	})
+	loss := ledger.Span{First: 12, End: 16}
+	for _, sharedUntil := range []uint64{0, math.MaxUint64} { // One outline is void.
+		old := New(Config{Ledger: fullLedger(t, sharedUntil), Store: r.Store})
+		must(t, old.keepOutlines(t.Context(), []ledger.Span{loss}))
+	}
+	must(t, r.salvage(t.Context(), r.Ledger.Segment(0), func(int) error { return nil }))
+	if lacking := r.Ledger.Lacking(); !slices.Equal(lacking, []ledger.Span{loss}) {
+		t.Errorf("the node lacks %v", lacking)
+	}
 }

@@ -18,7 +18,7 @@ import (
 // addBucket takes a bucket, a copy of one, or any folder of packs.
 func (p *Pool) addBucket(ctx context.Context, source *Source, from bucket.Source) error {
 	states := len(p.states)
-	if err := cmp.Or(p.addPacks(ctx, source, from, 0), p.addSnapshots(ctx, source, from)); err != nil {
+	if err := cmp.Or(p.addPacks(ctx, source, from, 0), p.addSnapshots(ctx, source, from), p.addTails(ctx, source, from)); err != nil {
 		return err
 	} else if source.Size > 0 || len(p.states) > states {
 		return nil
