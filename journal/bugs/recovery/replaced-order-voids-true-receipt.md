@@ -1,6 +1,6 @@
 # A verifier that has only a replaced order calls true receipts void
 
-**Found by** a model, while fixing [the opposite case](ops7-replaced-orders-receipt-not-void.md). It has been shown on the verifier's package, and not on a running network.
+**Found by** a model, while fixing [the opposite case](ops7-replaced-orders-receipt-not-void.md). It was then shown with `verify` after two recoveries of real nodes.
 
 **How it showed.** The members replace one recovery order with another. A verifier that still had the first said that receipts from under the second were void. It should have asked for that order.
 
