@@ -243,6 +243,10 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The clients and connectors of 0.5.0, tested again](checks/documents-and-gateway-tested.md) | clients under faults, and files that wrap a bill |
 | [The operator's tools of 0.5.0, tested again](checks/upgrade-and-recovery-tested.md) | an upgrade under load, and the operator's tools two at a time |
 | [The core under two faults at once, large records and narrow lines](checks/record-with-two-faults.md) | a record with two faults at once, large states, and floods on narrow lines |
+| [Are the changed tests as strict as before?](checks/fault-tests-of-0.5.0.md) | every changed fault test, read by someone who did not write it |
+| [A test of the changes to recovery and buckets since 485f48ad](checks/pool-and-bucket-fixes-tested.md) | the fixes to a plan's sources, joined states and buckets' accounts |
+| [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |
+| [The fixes to wrapped documents and vouching, tested briefly](checks/document-fixes-tested.md) | the fixes to wrapped documents and vouching |
 
 ## Measurements
 

@@ -56,7 +56,7 @@ func TestCommandsGiveUpOnAProfileThatHangs(t *testing.T) {
 
 func TestVerifyGivesUpOnAProfileThatHangs(t *testing.T) {
 	t.Parallel()
-	read := (&app{as: hungProfile(t, client.GenesisFile, time.Minute), timeout: time.Second}).genesisFlag(&cobra.Command{})
+	read := (&app{as: hungProfile(t, client.GenesisFile, 20*time.Second), timeout: time.Second}).genesisFlag(&cobra.Command{})
 	if _, err := read(); exitStatus(err) != exitNotNow {
 		t.Errorf("it gives %v", err)
 	}

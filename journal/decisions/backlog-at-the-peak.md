@@ -59,7 +59,7 @@ So that target has passed once and is not met. [A later trace](one-copy-of-a-bac
 | 1.4 to 1.6 | The leader appends about 270,000 old writes and 40,000 new ones, at about 200,000 a second. The nodes have 17 to 22 threads, and the suite 5 to 9. With three voters this takes 1.0 to 1.2 s. |
 | 0.2 to 0.3 | The last write commits, and its receipt reaches the farthest region. |
 
-So 1.2 s are left for 310,000 writes, which takes 260,000 a second. A write costs the twelve nodes about 95 µs together and the suite 35 µs, so that is 34 threads with none idle. **One machine of 32 threads cannot meet the first target.**
+So 1.2 s are left for 310,000 writes, which takes 260,000 a second. A write costs the twelve nodes about 95 µs together and the suite 35 µs, so that is 34 threads with none idle. **One machine of 32 threads cannot meet the first target while it also runs the suite.**
 That is the known issue `peak-backlog`. Signing and verifying are each about 4% of the suite's time, and carrying packets is a third. Whether separate machines meet it was not measured here.
 
 ## How a new write gets past an old request on its key

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/trade"
@@ -162,7 +161,12 @@ func (f *flooder) fill(t *testing.T, node string) int64 {
 
 // beside runs a flood, and checks what another member gets meanwhile.
 func (s *stage) beside(t *testing.T, flood func(context.Context) string) {
-	c, random := localnettest.Client(t, s.Network, victim), rand.New(rand.NewPCG(2, 2))
+	var options client.Options
+	if *untimed {
+		options.Timeout = 2 * time.Minute
+	}
+	c, random := must(client.Open(s.Profile(victim), options)), rand.New(rand.NewPCG(2, 2))
+	defer c.Close()
 	term := must(c.Status(t.Context())).Term
 	ctx, stop := context.WithTimeout(t.Context(), *duration)
 	defer stop()

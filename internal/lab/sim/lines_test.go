@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -147,7 +148,7 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 				return
 			case elects && run.trials && wait < promisedWait:
 				moved.Add(1)
-			case !elects && wait < 2600*ms:
+			case !elects && wait < 2600*ms && slices.ContainsFunc(run.lines, func(q lines.Quality) bool { return q.Width == lines.Mbit }):
 				late.Add(1)
 			default:
 				t.Fail()
@@ -156,10 +157,10 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 		})
 	})
 	known.Bug(t, "trial-on-an-equal-line", func() error {
-		return known.Excess("the count of seeds with an election", int(moved.Load()), 0, 1+int(count)/50)
+		return known.Excess("the count of seeds with an election", int(moved.Load()), 0, 1+int(count)/200)
 	})
-	known.Bug(t, "late-after-two-strains", func() error {
-		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/15)
+	known.Bug(t, "too-narrow-stall", func() error {
+		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/25)
 	})
 }
 

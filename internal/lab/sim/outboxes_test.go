@@ -131,7 +131,7 @@ func TestOutboxesBesideAFullLog(t *testing.T) {
 		slow.Add(int64(result.Counts[slowDrains]))
 		return result
 	}, "drains")
-	known.Bug(t, "peak-backlog", func() error { return known.Excess("the number of slow drains", slow.Load(), 0, int64(*seeds/10+1)) })
+	known.Bug(t, "peak-backlog", func() error { return known.Excess("the number of slow drains", slow.Load(), 0, int64(*seeds/25+2)) })
 }
 
 func TestWithOutboxes(t *testing.T) {

@@ -12,4 +12,4 @@
 
 **Cost.** On a read-only profile, a program's first stale read needs a majority.
 
-**What stays open** (`unstored-session-goes-back`). If the disk was full or failing for one program, the profile has the same bytes as if that program had never run. Only a linearizable read at every start could cure that, and stale reads would then be of no use without a majority. The first program does report its failure.
+**What stays open** (`unstored-session-goes-back`). If the disk was full or failing for one program, the profile has the same bytes as if that program had never run. A linearizable read at every start would cure that, but stale reads would then be of no use without a majority. So would withholding each answer that cannot be stored, but a hung disk would then hide the receipts of saved writes, which an earlier fix has ended. Neither was built. The first program does report its failure.

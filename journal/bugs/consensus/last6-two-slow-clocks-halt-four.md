@@ -12,6 +12,6 @@
 - *Do so only if that log is far past both followers' clocks, which shows that they are slow.* The same two voters see the same bytes if the leader lies and has put the log ahead already, so the ratchet is back for as long as they are slow. It is also back on any ledger whose time has once leapt.
 - *Let the leader drop the entry, since half of the set lacks it.* One of the two may be the liar, and may have signed it with the leader and the fourth voter. That loses a saved write.
 
-Each turns a halt that an operator can end into a wrong answer that nobody can take back, so the halt stays.
+Each turns a halt that an operator can end into a wrong answer that nobody can take back, so the halt stays. That is no proof that no fix exists: the members' clocks might serve as the second witness, which is untried.
 
 **Test.** `TestHalfAnEvenSetStartsWithSlowClocks` is an expected failure.

@@ -12,6 +12,6 @@ The other scripts of narrow pipes still pass over such an election, since it may
 
 ## Late writes after two strains
 
-`TestTwoStrainsInARowCostNoElectionAndNoLateWrite` is the strict form of the seeds on lines: two strains, and 150 seeds. Six of them have a late write, which is `late-after-two-strains`.
+`TestTwoStrainsInARowCostNoElectionAndNoLateWrite` is the strict form of the seeds on lines: two strains, and 150 seeds. Six of them have a late write, which we first took for a bug of its own. A second reader showed that one strain gives the same waits, so it is `too-narrow-stall`.
 Before the changes to elections there were six too, of 2.05 to 2.27 s, and all on pipes of 1 Mbit/s. With code in between, one seed saved nothing for 2.07 s on pipes that lost 15%, and then 5% with 40 ms more delay.
 None of these had an election. No fix was tried.

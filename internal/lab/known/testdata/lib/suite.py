@@ -15,6 +15,8 @@ def only_lateness(report):
     if others := {promise: broken["examples"] for promise, broken in report["violations"].items() if promise != LATE and not is_narrow_election(broken)}:
         worse(json.dumps(others, indent=2))
     need(report["faults"], "the run had no fault")
+    for broken in filter(is_narrow_election, report["violations"].values()):
+        print("narrow-pipe-costs-election has shown too:", *broken["examples"])
     return report["violations"].get(LATE, {"examples": []})["examples"]
 
 
