@@ -79,6 +79,7 @@ Elections, replication, changes of the voters and ledger time.
 - [Pipes that are bad for every node can cost an election (open)](consensus/needless-elections-on-narrow-pipes.md)
 - [Writes are late after a leader that has lied falls silent (open)](consensus/slow-after-a-liar.md)
 - [A leader whose links turn fairly slow leads on for 3 s](consensus/slow-leader-leads-on.md)
+- [After a leader died in a flood, its heirs resigned in turn and nothing committed](consensus/core7-leaders-resign-in-turn.md)
 
 ## Links
 
@@ -142,6 +143,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
 - [A backlog that filled the leader's log kept new writes out](load/backlog-fills-log-before-new-writes.md)
 - [A write waited a round trip for each "not now" on other documents](load/others-wait-for-denials.md)
+- [One member's flood held up all others where near voters had lines of 100 Mbit/s](load/core7-flood-fills-near-lines.md)
 
 ## Storage
 
@@ -238,6 +240,8 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [Buckets under different keys of one account counted as separate copies](storage/one-account-holds-all-buckets.md)
 - [After a small accepted loss, buckets could restore nothing past it](storage/ops7-buckets-restore-nothing-past-loss.md)
 - [A hung credential_process left a dead bucket up, and the node unable to stop](storage/ops7-hung-credential-process.md)
+- [A deleted bucket made one account pass for two](storage/rcv7-deleted-bucket-unshares-account.md)
+- [Under load, the short pack around a snapshot was never uploaded](storage/rcv7-part-past-snapshot-never-uploads.md)
 
 ## Disks
 
@@ -354,6 +358,8 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A plan refused every source that had gone on under a replaced order](recovery/plan-takes-no-export-of-replaced-order.md)
 - [A plan used a bucket's snapshot whole or not at all](recovery/plan-uses-no-part-of-a-snapshot.md)
 - [A verifier that has only a replaced order calls true receipts void](recovery/replaced-order-voids-true-receipt.md)
+- [Each command waited 2 s for history that the recovered nodes lacked](recovery/rcv7-commands-wait-for-old-checkpoint.md)
+- [A base took its earlier history from one source only](recovery/rcv7-plan-carries-one-sources-history.md)
 
 ## Upgrades
 
@@ -384,6 +390,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [A young ledger's late archive volume is not waited for at the upgrade](upgrades/young-archive-late-at-upgrade.md)
 - [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
 - [A recovered node opened its folder under a release that was not accepted](upgrades/recovered-node-opens-too-soon.md)
+- [Damaged voters of a recovery cannot learn that their release is accepted](upgrades/damaged-new-voters-stay-closed.md)
 
 ## Client
 
@@ -465,6 +472,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A refusal is late after a failover to a bare majority (open)](client/refusals-after-failover.md)
 - [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
 - [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
+- [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 
 ## Trade
 
@@ -548,6 +556,8 @@ Bills, credits, documents and bulk issue.
 - [An approval took another document for the filed one](trade/cli7-approval-takes-another-document.md)
 - [An issue committed to a part of its file, and said nothing](trade/cli7-issue-commits-to-part-of-file.md)
 - [A forged bill that held the true one got good title](trade/cli7-wrapped-forgery-gets-good-title.md)
+- [A forgery inside a request's own field gets good title with no caveat (open)](trade/doc7-forgery-in-request-field.md)
+- [A request with a field of its own is issued, and then fails against its receipt (open)](trade/doc7-issued-file-fails-own-receipt.md)
 
 ## Governance
 
@@ -737,6 +747,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [A feed missed a rename that came as it started](back-office/cli7-feed-misses-rename-at-start.md)
 - [A gateway's log missed the writes just after its first named token](back-office/cli7-log-misses-writes-after-first-token.md)
 - [A manifest issued a bill that its plan had refused](back-office/cli7-manifest-issues-noted-rival.md)
+- [A piped feed went on though its unmarked events lay on a dropped fork](back-office/rcv7-pipe-on-dropped-fork.md)
 
 ## Lab
 
