@@ -247,6 +247,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A test of the changes to recovery and buckets since 485f48ad](checks/pool-and-bucket-fixes-tested.md) | the fixes to a plan's sources, joined states and buckets' accounts |
 | [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |
 | [The fixes to wrapped documents and vouching, tested briefly](checks/document-fixes-tested.md) | the fixes to wrapped documents and vouching |
+| [Half an hour of mixed faults between regions](checks/half-hour-between-regions.md) | no loss or wrong answer, and 15 late spells |
 
 ## Measurements
 

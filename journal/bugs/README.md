@@ -360,6 +360,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A verifier that has only a replaced order calls true receipts void](recovery/replaced-order-voids-true-receipt.md)
 - [Each command waited 2 s for history that the recovered nodes lacked](recovery/rcv7-commands-wait-for-old-checkpoint.md)
 - [A base took its earlier history from one source only](recovery/rcv7-plan-carries-one-sources-history.md)
+- [New nodes called entries lost that lay in their buckets' short packs](recovery/rcv7-new-nodes-ignore-buckets-parts.md)
 
 ## Upgrades
 

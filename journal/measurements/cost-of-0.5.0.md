@@ -47,3 +47,12 @@ The same network had one gateway with a named token, so every write was logged. 
 | 59fdec42 | 11.05 | 21.41 | 47 | 225 |
 
 The two syncs of the log add about 5 ms to the p50, and 9 ms to the p99. We do not know why the first run of 0.4.0 was slow.
+
+## The timers' budget and the bound on short links
+
+Twelve voters on 32 threads took `tidewater bench --shared` for 10 s at 25,000 writes/s, and then for 3 s at 100,000. The builds took turns. No cost shows beside the spread.
+
+| build | p99 at 25,000, ms | p99 at 100,000, ms |
+|---|---|---|
+| 485f48ad | 15.03, 10.37, 10.28 | 107.8, 29.1, 45.6 |
+| c09bfab3 | 9.93, 10.26, 12.24 | 38.8, 34.6, 111.9 |
