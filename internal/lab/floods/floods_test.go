@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/trade"
@@ -161,12 +162,7 @@ func (f *flooder) fill(t *testing.T, node string) int64 {
 
 // beside runs a flood, and checks what another member gets meanwhile.
 func (s *stage) beside(t *testing.T, flood func(context.Context) string) {
-	var options client.Options
-	if *untimed {
-		options.Timeout = 2 * time.Minute
-	}
-	c, random := must(client.Open(s.Profile(victim), options)), rand.New(rand.NewPCG(2, 2))
-	defer c.Close()
+	c, random := localnettest.Client(t, s.Network, victim), rand.New(rand.NewPCG(2, 2))
 	term := must(c.Status(t.Context())).Term
 	ctx, stop := context.WithTimeout(t.Context(), *duration)
 	defer stop()

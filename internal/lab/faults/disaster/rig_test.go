@@ -198,12 +198,12 @@ func (r *rig) judge(done *drill.Recovered, copies ...merkle.Nodes) (void int) {
 		at++
 		leaf, _ := export.Node(0, e.Position)
 		stands := leaf == merkle.LeafHash(e.Entry)
-		survived := slices.ContainsFunc(copies, func(log merkle.Nodes) bool {
+		survived := !stands && slices.ContainsFunc(copies, func(log merkle.Nodes) bool {
 			root, err := merkle.Root(log, e.Certificate.Size)
 			return err == nil && root == e.Certificate.Root
 		})
 		if stands != (verdict == nil) || !stands && (survived || !errors.Is(verdict, receipt.ErrVoid)) {
-			r.t.Fatalf("position %d: in the ledger %v, in a surviving copy %v, and the verdict is %v", e.Position, stands, survived, verdict)
+			r.t.Fatalf("position %d: in the ledger %v, only in a surviving copy %v, and the verdict is %v", e.Position, stands, survived, verdict)
 		} else if !stands {
 			void++
 		}

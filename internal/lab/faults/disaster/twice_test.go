@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -210,15 +211,20 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 	if r.must(err); status.History.Copies != 4 {
 		t.Errorf("the history is held by %+v", status.History)
 	}
+	var audits sync.WaitGroup
 	for owner, b := range buckets {
-		packs, err := audit.OpenPacks(r.ctx, r.open(b), done.Trust)
-		if err == nil {
-			_, err = packs.Audit(r.ctx, r.Genesis, audit.Options{Scratch: t.TempDir(), Progress: func(uint64, uint64) {}})
-		}
-		if err != nil {
-			t.Errorf("the audit of the bucket of %s: %v", owner, err)
-		}
+		source, scratch := r.open(b), t.TempDir()
+		audits.Go(func() {
+			packs, err := audit.OpenPacks(r.ctx, source, done.Trust)
+			if err == nil {
+				_, err = packs.Audit(r.ctx, r.Genesis, audit.Options{Scratch: scratch, Progress: func(uint64, uint64) {}})
+			}
+			if err != nil {
+				t.Errorf("the audit of the bucket of %s: %v", owner, err)
+			}
+		})
 	}
+	audits.Wait()
 }
 
 func (r *rig) open(b *badbucket.Bucket) bucket.Source {
