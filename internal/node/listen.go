@@ -31,11 +31,13 @@ func connectionLimits(fileLimit int) (all, clients int) {
 	return all, all - min(peerRoom, all/4)
 }
 
-// accept serves the node's one port until ctx ends, and returns when every connection has ended or
+// accept serves the node's one port until ctx ends, and returns when the port is free and every connection has ended or
 // is the server's. On a full port, a caller that has not shown who it is gives way to the newcomer.
 func (s *session) accept(ctx context.Context, listener net.Listener) {
 	listener = s.watch.Listener(listener.(*net.TCPListener))
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	closePort := sync.OnceFunc(func() { _ = listener.Close() })
+	context.AfterFunc(ctx, closePort)
+	defer closePort() // which waits for the call above
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	all, _ := connectionLimits(daemon.FileLimit())

@@ -28,7 +28,6 @@ func (n *node) standBy(why func() string) (mesh *peer.Mesh, stop func(), err err
 	return s.mesh, func() {
 		cancel()
 		accepting.Wait()
-		_ = listener.Close() // The port must be free on return, and accept only begins to close it.
 	}, nil
 }
 

@@ -111,6 +111,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Verdicts died with a spare link, and writes waited 2.2 s](links/lead4-crossed-dials-lose-verdicts.md)
 - [New writes are late just after a policer has gone (open)](links/slow-after-policer.md)
 - [One fault could break the bound by the timers alone](links/timers-pass-the-bound.md)
+- [A node stopped at its start, because it still held its own port](links/port-still-held-after-standing-by.md)
 
 ## Load
 
