@@ -213,8 +213,9 @@ func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
 		for i := range 5 {
 			save(t, c, record(10+i))
 		}
+		advice := "from position 3 on may be void: undo that, and go on from the cursor " + string(c.CursorAt(client.Query{From: 3}))
 		for range 2 {
-			if err := openPiped(t, c, cursor).CatchUp(t.Context()); !strings.Contains(fmt.Sprint(err), "from position 3 on") {
+			if err := openPiped(t, c, cursor).CatchUp(t.Context()); !strings.Contains(fmt.Sprint(err), advice) {
 				t.Errorf("the feed does not tell of void events: %v", err)
 			}
 		}

@@ -1,6 +1,7 @@
 package join_test
 
 import (
+	"cmp"
 	"os"
 	"path"
 	"slices"
@@ -16,12 +17,30 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// keyPrefixVariable, if set, gives every node that is started a key of one account.
-const keyPrefixVariable = "TIDEWATER_TEST_KEY_PREFIX"
+// keyVariable, if set, is the access key of every node that is started. NODE in it stands for the node's name.
+const keyVariable = "TIDEWATER_TEST_KEY"
 
-func accessKeyOf(node string) string { return os.Getenv(keyPrefixVariable) + node }
+func accessKeyOf(node string) string {
+	return strings.ReplaceAll(cmp.Or(os.Getenv(keyVariable), node), "NODE", node)
+}
+
+func TestBucketsUnderOneKey(t *testing.T) {
+	checkBucketsCountOnce(t, buckettest.AccessKey, func(*cluster, *buckettest.Server, bucket.Settings) {})
+}
 
 func TestBucketsUnderOneAccount(t *testing.T) {
+	checkBucketsCountOnce(t, buckettest.AccessKey+"-NODE", func(c *cluster, server *buckettest.Server, b bucket.Settings) {
+		server.Give(b, buckettest.AccessKey)
+		for o := range server.ListObjectsIter(t.Context(), path.Base(b.URL), minio.ListObjectsOptions{Recursive: true}) {
+			if c.must(o.Err); strings.Contains(o.Key, "/nodes/") { // The node writes it again, under the new owner.
+				c.must(server.RemoveObject(t.Context(), path.Base(b.URL), o.Key, minio.RemoveObjectOptions{}))
+			}
+		}
+	})
+}
+
+// checkBucketsCountOnce has three nodes drop their packs under an account each. It then gives them new keys, and changes their buckets.
+func checkBucketsCountOnce(t *testing.T, keys string, change func(*cluster, *buckettest.Server, bucket.Settings)) {
 	server := buckettest.Real(t)
 	buckets := []bucket.Settings{server.NewBucket(), server.NewBucket(), server.NewBucket()}
 	c := startWithBuckets(t, buckets...)
@@ -36,16 +55,11 @@ func TestBucketsUnderOneAccount(t *testing.T) {
 		})
 	})
 
-	t.Log("with different keys of one account, two nodes take the history back, and it outlives the buckets")
+	t.Log("under one account, two nodes take the history back, and it outlives the buckets")
 	c.must(c.Down())
-	t.Setenv(keyPrefixVariable, buckettest.AccessKey+"-")
+	t.Setenv(keyVariable, keys)
 	for _, b := range buckets {
-		server.Give(b, buckettest.AccessKey)
-		for o := range server.ListObjectsIter(t.Context(), path.Base(b.URL), minio.ListObjectsOptions{Recursive: true}) {
-			if c.must(o.Err); strings.Contains(o.Key, "/nodes/") { // The node writes it again, under the new owner.
-				c.must(server.RemoveObject(t.Context(), path.Base(b.URL), o.Key, minio.RemoveObjectOptions{}))
-			}
-		}
+		change(c, server, b)
 	}
 	c.must(c.Up(c.context()))
 	c.awaitEach(sharing, c.Nodes()...)

@@ -1,6 +1,7 @@
 package offload
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"testing"
@@ -26,16 +27,20 @@ func TestAVoidPackDoesNotStandInForParts(t *testing.T) {
 
 func TestASnapshotInTheLedgersLastBundle(t *testing.T) {
 	r := checkPartsAreUploaded(t, func(k *Keeper) { k.Shelved = k.Ledger.Committed })
-	var tails []bucket.Supplement
+	var tails, outlines []bucket.Supplement
 	r.await("the supplements", func() bool {
 		tails, _ = bucket.Tails.List(t.Context(), r.Store)
-		outlines, _ := bucket.Outlines.List(t.Context(), r.Store)
+		outlines, _ = bucket.Outlines.List(t.Context(), r.Store)
 		return len(tails) > 0 && len(outlines) > 0
 	})
 	data, err := tails[0].Read(t.Context(), r.Store)
 	must(t, err)
 	if s := ledger.ReadStretch(new(entry.NewReader(data))); s.First > r.Ledger.Archived() || s.End() != r.Shelved() || s.Waypoints[0].Size != s.End() {
 		t.Errorf("the tail goes from %d to %d, and the snapshot is at %d", s.First, s.End(), r.Shelved())
+	}
+	outline, err := outlines[0].Read(t.Context(), r.Store)
+	if must(t, err); !bytes.Equal(outline, fullLedger(t, math.MaxUint64).OutlineAround(r.Ledger.Accepted()[0])) {
+		t.Error("the outline is not that of a ledger which still has the lost entries")
 	}
 }
 

@@ -1,5 +1,5 @@
 """Runs a scenario of the fault suite that is known to make writes late. Any other broken promise is another bug."""
-import json, re, subprocess
+import json, os, re, subprocess
 from tw import TMP, binary, need, verdict, worse
 
 LATE = "two-seconds"
@@ -10,20 +10,28 @@ def is_narrow_election(broken):
     return broken["count"] == sum(bool(re.match(r"\S+ a (narrow pipe|policer) cost an election", example)) for example in broken["examples"])
 
 
+def narrow_elections(report):
+    return [example for broken in report["violations"].values() if is_narrow_election(broken) for example in broken["examples"]]
+
+
 def only_lateness(report):
     """Returns the report's examples of late writes. It leaves an election on a narrow pipe to costs_election."""
     if others := {promise: broken["examples"] for promise, broken in report["violations"].items() if promise != LATE and not is_narrow_election(broken)}:
         worse(json.dumps(others, indent=2))
     need(report["faults"], "the run had no fault")
-    for broken in filter(is_narrow_election, report["violations"].values()):
-        print("narrow-pipe-costs-election has shown too:", *broken["examples"])
+    if elections := narrow_elections(report):
+        print("narrow-pipe-costs-election has shown too:", *elections)
     return report["violations"].get(LATE, {"examples": []})["examples"]
 
 
 def play(command, flags):
     done = subprocess.run([binary("tidewater-faults"), command, TMP / "run", *flags.split()], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     need(done.returncode in (0, 1), done.stdout[-3000:])
-    return json.loads((TMP / "run/report.json").read_text())
+    report = json.loads((TMP / "run/report.json").read_text())
+    # The known issue has been seen only without datagrams. But on crowded cores a leader can also lose its place by starving.
+    if narrow_elections(report) and "--no-datagrams" not in flags and not os.environ.get("TIDEWATER_TEST_CROWDED"):
+        worse("\n".join(narrow_elections(report)))
+    return report
 
 
 def worst_wait(report):
@@ -50,5 +58,5 @@ def costs_election(flags):
     report = play("regions", flags)
     only_lateness(report)
     need("too-narrow" in report["faults"], "the pipes were never too narrow")
-    elections = [example for broken in report["violations"].values() if is_narrow_election(broken) for example in broken["examples"]]
+    elections = narrow_elections(report)
     verdict(not elections, (elections + ["the leader stayed"])[0])
