@@ -116,3 +116,25 @@ These shared eight cores of a machine with a load average of about 33.
 | The two new tests of links, on one core at a low priority | Each passed 22 times or more, until the time allowed ran out. |
 | The test of a retired guide, likewise | It passed 8 times. |
 | Five new tests of `offload`; `TestOneStopPacksAllThatIsCommitted` | They passed 15 times each, and 3 times. |
+
+## From 5595ad39 to 19c52905
+
+Another model, which wrote none of these tests, read every later change to an existing test, script or checker. Its own mends, in bold, only add demands, and have had no second reader.
+
+| test | verdict |
+|---|---|
+| `TestASnapshotInTheLedgersLastBundle` | Stricter. It excused a missing pack, and now demands a certified tail from the last short pack up to the snapshot. It only counted the outlines. **It now compares the outline with a whole ledger's.** |
+| `TestPartsComeBackFromABucket` | Stricter. The node must lack exactly the loss, beside a void outline. Its outlines come from a ledger with no loss, which the mend above makes up for. A bucket with no outline is [an open bug](../bugs/storage/ready-before-bucket-can-recover.md). |
+| `TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped` | As strict. To undo from 3 in place of 4 is safe only if event 3 comes again. **It now demands that cursor in the advice.** |
+| The receipt vectors; `TestATrueReceiptWithOnlyTheReplacedOrder` | Stricter. `under-rival-order` is still refused, for one exact reason. A new vector demands `void` where the installed order has replaced the other. No vector became valid. |
+| `TestOneReadFillsALaggardsWindow` | Stricter. The read's first message has 357 entries and 11,663 bytes on both the old code and the new. The old limit of 200 entries met only a write of 2 that left first. If the first message is doubled, the old test passes and the new one fails. |
+| `sim/admission.go` | Same. The new line is the one that `Server.Stepped` has. Both tests of outboxes pass with it and without it, with 5 slow drains, so it hides nothing there. Nor do they test the new rule. |
+| `sim/lines_test.go`, `outboxes_test.go` | Stricter. For 150 seeds the ceilings fell to 1 election, 8 late seeds and 8 slow drains. Only a pipe of 1 Mbit/s excuses a late seed. That mends finding 1, and part of 2. |
+| `disaster/rig_test.go`, `twice_test.go` | Same. The skipped search fed no verdict, and every audit is awaited. |
+| `TestAClosedSessionOnTheShorterSideOfAForkThatWasGivenUp`, `pool/state_test.go`, `offload/account_test.go`, `admission/room_test.go` | Same. Set-up moved, or tests were added. |
+| `TestVerifyGivesUpOnAProfileThatHangs`; `narrow-pipe-costs-election` | Findings 6 and 7 are mended, with 20 s and 8 cores. The form with 12 s had excused every longer wait. |
+| `TestBucketsUnderOneAccount` | Looser (finding 5). **`TestBucketsUnderOneKey` is the old case again,** and deletes no object. |
+| `receipts-on-a-share` | Finding 8 is mended, but CI had ceased to run the script. **CI runs it again.** It held 6 times of 6, on crowded cores. |
+| `suite.py` | Looser than at 485f48ad (finding 3), and `scripts/known-issues` does not pass on what it prints. **An election with datagrams fails a script again, unless `TIDEWATER_TEST_CROWDED` is set.** CI sets that, so its scripts are still looser: three open bugs can cause such an election by chance. None showed in 12 runs at a load average of 68 to 121. `TestShortForm/narrow` and `TestFullLinks` excuse none. |
+
+Finding 4 stands. So does the rest of 2: no seed shows `trial-on-an-equal-line`, and the ceiling on drains does not shrink in a short run.

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/offload"
@@ -52,12 +53,16 @@ func (h *host) restorable(from bucket.Source) []snapshot.Stored {
 	})
 }
 
-func TestABucketGetsASnapshotWheneverItHasNoneThatCounts(t *testing.T) {
-	effort.Medium(t)
+func setBadBucketCredentials(t *testing.T) {
 	for _, variable := range badbucket.Credentials {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
+}
+
+func TestABucketGetsASnapshotWheneverItHasNoneThatCounts(t *testing.T) {
+	effort.Medium(t)
+	setBadBucketCredentials(t)
 	fill := func(h *host, b *badbucket.Bucket, harms ...func()) {
 		client, err := bucket.Open(b.Settings(), h.people.Genesis.ID())
 		must(h.t, err)
@@ -175,5 +180,29 @@ func TestANodeIsNotReadyPastALossUntilItsSnapshotCounts(t *testing.T) {
 		if !strings.Contains(h.Unsettled(), "snapshot") {
 			t.Errorf("after a later loss, it says %q", h.Unsettled())
 		}
+	})
+}
+
+// The keeper, which stores all but the snapshot, has yet to get its turn.
+func TestReadinessPastALossWhileTheBucketHasOnlyTheSnapshot(t *testing.T) {
+	setBadBucketCredentials(t)
+	b, h := badbucket.New(1), pastALoss(t, vfs.NewMem(), 5, 10)
+	defer b.Close()
+	client, err := bucket.Open(b.Settings(), h.people.Genesis.ID())
+	must(t, err)
+	h.Name, h.Peers = "a", roll{&network{}}
+	h.UseBucket(&offload.Store{Bucket: client}, 0, 0)
+	h.takeStock()
+	h.hear(map[string]*host{"b": h, "c": h})
+	shelver := newShelver(h.Node, h.shelves()[0])
+	eventually(t, "a snapshot that counts", func() bool { shelver.step(t.Context()); return !h.owesSnapshot() })
+	if len(h.restorable(client)) == 0 || len(b.Keys(string(bucket.Tails)))+len(b.Packs()) > 0 {
+		t.Fatal("the bucket should have a snapshot, and nothing else")
+	}
+	known.Bug(t, "ready-before-bucket-can-recover", func() error {
+		if h.Unsettled() == "" {
+			return known.Symptom("the node is ready, and its bucket has no tail and no short pack")
+		}
+		return nil
 	})
 }

@@ -160,3 +160,23 @@ func TestADeletedBucketDoesNotMakeTwoServersOfOne(t *testing.T) {
 		t.Error("the verdict outlasts the other's move to a new bucket")
 	}
 }
+
+func TestABucketThatIsDeletedBeforeTheFirstQuestion(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	k := restartsOn(t, r)("tidewater", "admin")
+	own := k.accounts.own
+	store := func() { must(t, k.Store.Write(t.Context(), usersFolder+"/a0", strings.NewReader("x"), 1)) }
+	store()
+	k.NoteAccount("a0", AccountClaim{Key: digestOf("a0", own.Key), Owner: digestOf("a0", own.Owner), Bucket: k.Store.Name()})
+	r.bucket.Lose(r.bucket.Keys(usersFolder)...)
+	known.Bug(t, "deleted-bucket-passes-for-another-account", func() error {
+		if k.locateNamesakes(t.Context()); k.relies() {
+			return known.Symptom("the node may drop packs, though a0 has its key at its server")
+		}
+		return nil
+	})
+	store()
+	if k.locateNamesakes(t.Context()); k.relies() {
+		t.Error("the wrong verdict outlasts the bucket's return")
+	}
+}
