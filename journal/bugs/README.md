@@ -110,6 +110,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A silent first nameserver held up writes, and status called every node down](links/first-nameserver-down.md)
 - [Verdicts died with a spare link, and writes waited 2.2 s](links/lead4-crossed-dials-lose-verdicts.md)
 - [New writes are late just after a policer has gone (open)](links/slow-after-policer.md)
+- [Twelve voters save nothing for seconds on pipes of 1 Mbit/s (open)](links/narrow-pipes-stall-twelve.md)
 - [One fault could break the bound by the timers alone](links/timers-pass-the-bound.md)
 - [A node stopped at its start, because it still held its own port](links/port-still-held-after-standing-by.md)
 
@@ -139,6 +140,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [Open watches had no bound across connections](load/watches-exhaust-memory.md)
 - [Floods from outside, and what only the machine guards (open)](load/what-only-the-machine-guards.md)
 - [Writes stay on a far connection that crawls, if no nearer node comes back (open)](load/late-writes-open-in-0.5.0.md)
+- [A small backlog is late when a bare majority returns beside wiped nodes (open)](load/backlog-beside-wiped-nodes.md)
 - [After 300 ms of lost packets at the clients, writes waited up to 5 s](load/load4-lost-moment-strands-writes.md)
 - [With history on a slow disk, repeats of old writes held up the receipts of new ones](load/load4-receipts-wait-behind-repeats.md)
 - [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
@@ -243,6 +245,8 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A hung credential_process left a dead bucket up, and the node unable to stop](storage/ops7-hung-credential-process.md)
 - [A deleted bucket made one account pass for two](storage/rcv7-deleted-bucket-unshares-account.md)
 - [Under load, the short pack around a snapshot was never uploaded](storage/rcv7-part-past-snapshot-never-uploads.md)
+- [A bucket that is deleted before a node's first question passes for another account (open)](storage/deleted-bucket-passes-for-another-account.md)
+- [Past an accepted loss, a node is ready before its bucket can serve a recovery (open)](storage/ready-before-bucket-can-recover.md)
 
 ## Disks
 
@@ -472,6 +476,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [Commands that govern waited without a bound for a profile's hung disk](client/dev6-governing-command-ignores-hung-disk.md)
 - [Commands that read a profile's files themselves waited while its disk hung](client/profile-files-read-without-bound.md)
 - [A refusal is late after a failover to a bare majority (open)](client/refusals-after-failover.md)
+- [On a starved machine, calls on detours can time out (open)](client/detours-on-one-core.md)
 - [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
 - [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)

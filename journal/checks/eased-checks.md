@@ -25,11 +25,11 @@ A model read the history from 0.3.0 to 0.4.0 for unsafe defaults (U), machinery 
 | K2: a loss that never came | [Forced and fixed](../bugs/lab/first-bundle-stayed-in-memory.md). |
 | K3: stops until every node has packed | [Forced, and fixed in the node](../bugs/storage/clean-stop-leaves-last-certificate.md). The loop is gone. |
 | K4: three networks for a hung read | Forced. It had the cause of K3, and [the retries and the extra restart are gone](../bugs/lab/hung-reads-test-met-no-read.md). |
-| K5: detours under the race detector | **Not settled.** Four runs on starved cores did not reach their fault in 90 s, so they show nothing of a storm. One without the detector passed with 1.89 s on three busy cores. CI still gives it 16, and the known issue `slow-links` names the handshakes. |
+| K5: detours under the race detector | It also shows without the detector, on one core. It is now the known issue [`detours-on-one-core`](../bugs/client/detours-on-one-core.md), with an expected failure. CI still gives the scenario 16 cores. |
 | N1, N6: faults in a row, and four more late cases | The promises now say that the bound applies there too, and that a known issue is a bug and no exception. |
-| N2: waits of 8 s in the soak | The README and the table of causes name them. No test shows them, and the run has not been repeated. |
+| N2: waits of 8 s in the soak | **Open, and the README says so.** The five waits after a fault resemble `peak-backlog` and `far-connection-crawls`, which have expected failures. No test shows the three with no fault, and no separate machines were at hand. [Half an hour on one machine](half-hour-between-regions.md), at 1,000 writes/s, had faults in force at all eight late waits that its report lists. |
 | N3: wrong clocks | The promise is back, and so is the known issue of T3. |
 | N4, N5: a leader's bad line, and a narrow link | Both promises are back, beside the known issues that break them. |
 | N7: a retired node is no guide | It is [a known issue](../bugs/client/retired-node-is-no-guide.md) with an expected failure. |
 | N8: two orders of one plan | [Fixed](../bugs/recovery/two-orders-of-one-plan.md). |
-| N9: 2.17 s in `narrow`, and 2.57 s in `mixed` | **Not traced.** The promise excuses neither. `full-link` and `slow-links` are known issues of those scenarios. |
+| N9: 2.17 s in `narrow`, and 2.57 s in `mixed` | Both runs were repeated, and both broke the bound again. They are now the known issues [`narrow-pipes-stall-twelve`](../bugs/links/narrow-pipes-stall-twelve.md) and [`backlog-beside-wiped-nodes`](../bugs/load/backlog-beside-wiped-nodes.md), with expected failures. Neither cause is proved. |

@@ -10,4 +10,4 @@
 
 **Tests.** `TestASnapshotInTheLedgersLastBundle` was an expected failure. It asked for a pack, and now asks for the tail. `TestAPlanStartsAtASnapshotThatNoPackReaches` covers the planner. Four real nodes with an idle ledger were recovered whole from one bucket, where the old code refused to sign.
 
-**Cost.** A new kind of object in the bucket, with at most 32 entries, and one read a minute once a loss has been accepted. Like the short packs, it follows the snapshot by a moment, and readiness does not wait for it.
+**Cost.** A new kind of object in the bucket, with at most 32 entries, and one read a minute once a loss has been accepted. Like the short packs, it follows the snapshot by a moment, and [readiness does not wait for it](../storage/ready-before-bucket-can-recover.md).

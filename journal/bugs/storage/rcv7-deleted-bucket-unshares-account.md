@@ -8,7 +8,7 @@
 
 **Fix.** Once the server has had the object, that stands until the other node names another bucket or owner. It is saved with the claims, so it outlasts a restart.
 
-**Limit.** A bucket that is deleted before the first question still passes for one on another server. What follows its return is the open bug `two-share-account-after-drops`.
+**Limit.** A bucket that is deleted before the first question [still passes](deleted-bucket-passes-for-another-account.md) for one on another server. What follows its return is the open bug `two-share-account-after-drops`.
 
 **Test.** `TestADeletedBucketDoesNotMakeTwoServersOfOne` failed on the old code.
 
