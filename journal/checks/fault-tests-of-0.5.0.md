@@ -138,3 +138,5 @@ Another model, which wrote none of these tests, read every later change to an ex
 | `suite.py` | Looser than at 485f48ad (finding 3), and `scripts/known-issues` does not pass on what it prints. **An election with datagrams fails a script again, unless `TIDEWATER_TEST_CROWDED` is set.** CI sets that, so its scripts are still looser: three open bugs can cause such an election by chance. None showed in 12 runs at a load average of 68 to 121. `TestShortForm/narrow` and `TestFullLinks` excuse none. |
 
 Finding 4 stands. So does the rest of 2: no seed shows `trial-on-an-equal-line`, and the ceiling on drains does not shrink in a short run.
+
+One later commit, 1b461d11, wrote its new test over `node/listen_test.go`, and so deleted `TestCallersThatNeverSayWhoTheyAreKeepNobodyOut`. **That test is back unchanged,** and the new one is in `port_test.go`.
