@@ -49,7 +49,7 @@ func (p *packer) item(item *Item) {
 
 func (p *packer) document(d *document.Document) {
 	p.checksum(&d.Checksum)
-	p.flags(&d.JSON, &d.DCSA, &d.Waybill, &d.Request, &d.PlainRequest)
+	p.flags(&d.JSON, &d.DCSA, &d.Waybill, &d.Request)
 	p.texts(&d.Number, &d.Doubt)
 	packOptional(p, &d.ToOrder, p.flag)
 	packOptional(p, &d.Transport, p.document)

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -30,26 +31,50 @@ func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) 
 }
 
 // CheckBill returns the bill as which a file was issued, given the receipt of that issue, and the file's own state. That is
-// the bill's, or void if the number has been issued again. CheckTitle says what they are worth.
+// the bill's, or void if the number has been issued again. CheckTitle says what they are worth. A file that only holds
+// the bill's document, as an issuance request does, has no state of its own, and is a wrong call.
 func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Document, issue *receipt.Receipt) (bill *Bill, state trade.BillState, err error) {
+	issued, err := c.matchIssue(file, issue)
+	if err != nil {
+		return nil, 0, err
+	} else if issued.document != file {
+		return nil, 0, errorf(WrongCall, string(dossier.Wrapped), "the file is not the bill: %v", dossier.ErrOnlyInside)
+	}
+	return c.billOf(ctx, read, issued)
+}
+
+// provedIssue is the issue of a bill, with the document that it commits to.
+type provedIssue struct {
+	trade.Event
+	position uint64
+	document *document.Document // a caller's file, or the transport document in it
+}
+
+func (c *Client) matchIssue(file *document.Document, issue *receipt.Receipt) (*provedIssue, error) {
 	proved, err := c.verifier.Trust().Verify(issue)
 	if err != nil {
-		return nil, 0, errorf(Refused, "invalid", "the receipt is not valid: %v", err)
+		return nil, errorf(Refused, "invalid", "the receipt is not valid: %v", err)
 	}
 	event, err := trade.ParseEvent(proved.Write)
 	if err != nil || event.Op != trade.OpIssueBill {
-		return nil, 0, errorf(WrongCall, "not-compared", "the receipt is valid, but is not for the issue of a bill")
+		return nil, errorf(WrongCall, "not-compared", "the receipt is valid, but is not for the issue of a bill")
 	}
-	if err := file.Verify(proved.Write, issue.Salt); errors.Is(err, document.ErrNotCompared) {
-		return nil, 0, errorf(WrongCall, "not-compared", "%v", err)
-	} else if err != nil {
-		return nil, 0, errorf(Refused, "invalid", "%v", err)
+	matched, err := file.Match(proved.Write, issue.Salt)
+	if errors.Is(err, document.ErrNotCompared) {
+		return nil, errorf(WrongCall, "not-compared", "%v", err)
+	} else if matched == nil {
+		return nil, errorf(Refused, "invalid", "%v", err)
 	}
-	read.MinPosition = max(read.MinPosition, proved.Position)
-	if bill, err = c.Bill(ctx, read, event.Document); err != nil {
+	return &provedIssue{event, proved.Position, matched}, nil
+}
+
+// billOf reads the bill of an issue, and returns it with the state of that issue's document.
+func (c *Client) billOf(ctx context.Context, read Read, issued *provedIssue) (bill *Bill, state trade.BillState, err error) {
+	read.MinPosition = max(read.MinPosition, issued.position)
+	if bill, err = c.Bill(ctx, read, issued.Document); err != nil {
 		return nil, 0, err
 	}
-	if bill.Commitment != event.Commitment {
+	if bill.Commitment != issued.Commitment {
 		return bill, trade.Void, nil // its number has been issued again
 	}
 	return bill, bill.State, nil

@@ -30,12 +30,13 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, errorf(Refused, "invalid", "%v", err)
 	}
 	d := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}
-	bill, _, err := c.CheckBill(ctx, Read{}, file, parts.Issue)
-	if issue, unproved := c.verifier.Trust().Verify(parts.Issue); unproved == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
-		if file, d.Document = file.Transport, document.TransportText(parts.Document); err != nil { // The fields around it are left out, so they do no harm.
-			bill, _, err = c.CheckBill(ctx, Read{}, file, parts.Issue)
-		}
+	issued, err := c.matchIssue(file, parts.Issue)
+	if err != nil {
+		return nil, nil, err
+	} else if issued.document != file { // The fields around it are left out, so they do no harm.
+		file, d.Document = issued.document, document.TransportText(parts.Document)
 	}
+	bill, _, err := c.billOf(ctx, Read{}, issued)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -167,7 +167,7 @@ func (s actionSaver) checkApproval(e *trade.Event, saved *Saved, version uint64)
 // matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.
 func (d *Done) matchFile(secret []byte) error {
 	files := []*document.Document{d.File}
-	if d.File.PlainRequest && d.Event.Op == trade.OpIssueBill {
+	if d.File.Request && d.Event.Op == trade.OpIssueBill {
 		files = append(files, d.File.Transport)
 	}
 	for _, file := range files {

@@ -17,8 +17,10 @@ type Title struct {
 	Bill  *Bill
 }
 
-// Live tells whether the document is that of the bill asked about, and is neither surrendered nor ended. It may be locked.
-func (t *Title) Live() bool { return t.Verdict != dossier.OtherBill && t.Verdict != dossier.NotLive }
+// Live tells whether the file is the document of the bill asked about, and is neither surrendered nor ended. It may be locked.
+func (t *Title) Live() bool {
+	return t.Verdict != dossier.OtherBill && t.Verdict != dossier.NotLive && t.Verdict != dossier.Wrapped
+}
 
 // CheckTitle gives a document the verdict that a dossier would get, with a linearizable read in place of a fresh
 // certification. id is the bill that the caller asks about. If it is empty, the caller asks about this very document.
@@ -27,7 +29,11 @@ func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *doc
 	if id != "" && err != nil {
 		return nil, errorf(WrongCall, trade.RuleMalformed, "%v", err)
 	}
-	bill, state, err := c.CheckBill(ctx, read, file, issue)
+	issued, err := c.matchIssue(file, issue)
+	if err != nil {
+		return nil, err
+	}
+	bill, state, err := c.billOf(ctx, read, issued)
 	if err != nil {
 		return nil, err
 	}
@@ -45,5 +51,9 @@ func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *doc
 	if now.State = state; read.Stale {
 		now.Unfresh = fmt.Errorf("%w, since the read was a stale one", dossier.ErrUnconfirmed)
 	}
-	return &Title{now.Judge(asked), state, bill}, nil
+	judgement := now.Judge(asked)
+	if issued.document != file {
+		judgement = judgement.OfWrapper()
+	}
+	return &Title{judgement, state, bill}, nil
 }

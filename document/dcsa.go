@@ -70,10 +70,10 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		return nil, err
 	}
 	request := *transport
-	request.Checksum, request.Transport, request.Request, request.PlainRequest = d.Checksum, transport, true, true
-	for name := range whole.Members() {
-		request.Request = request.Request && (transport.DCSA || requestFields[name] || isTerm(name))
-		request.PlainRequest = request.PlainRequest && requestFields[name]
+	foreign, hasForeign := foreignField(whole)
+	request.Checksum, request.Transport, request.Request = d.Checksum, transport, !hasForeign
+	if hasForeign && transport.DCSA { // Its issuer may send on either the file or the document, and a bill can commit to only one.
+		request.Unfit = cmp.Or(request.Unfit, fmt.Errorf(`the file has the field %.80q beside its transport document, and no issuance request has that: remove the field, or issue the "document" alone`, foreign))
 	}
 	request.addParty(Holder, outer["issueTo"])
 	request.addOwn(outer)
@@ -81,6 +81,16 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		request.Doubt = doubtInRequest(outer)
 	}
 	return &request, nil
+}
+
+// foreignField returns the first field of a wrapper, by name, that is neither an issuance request's nor a term.
+func foreignField(wrapper canonical.Span) (first string, found bool) {
+	for name := range wrapper.Members() {
+		if !requestFields[name] && !isTerm(name) && (!found || name < first) {
+			first, found = name, true
+		}
+	}
+	return first, found
 }
 
 // isTerm tells whether a field is one by which a line of a bulk issue says who gets its bill.

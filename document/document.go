@@ -64,12 +64,9 @@ type Document struct {
 	Unfit error
 	// Transport is the transport document in its field "document", as in an issuance request.
 	Transport *Document
-	// Request means that its Transport is the whole bill: that has all of DCSA's fields, or only a request's fields and
-	// terms stand around it. The issue then commits to the Transport, which is what travels on.
+	// Request means that nothing stands around its Transport but the fields of an issuance request, and terms such as the
+	// holder. Only then does an issue commit to the Transport, which is what travels on, and only then does Verify take the file for it.
 	Request bool
-	// PlainRequest means that no field stands around its Transport which an issuance request does not have. Only
-	// such a file passes for its Transport in a check, since anyone can put a forgery around a true document.
-	PlainRequest bool
 
 	slip error // why a file that is named as JSON is not
 }
@@ -146,14 +143,15 @@ var (
 	ErrSaltInIssue = fmt.Errorf("%w, since a certification has the document's commitment, and its salt is in the receipt of the bill's issue", ErrNotCompared)
 )
 
-// Verify checks that a write commits to this document, given the salt from the write's receipt.
+// Verify checks that a write commits to this document, given the salt from the write's receipt. Of a Request, that may
+// prove only the Transport: Match tells.
 func (d *Document) Verify(w entry.Write, salt []byte) error {
 	_, err := d.Match(w, salt)
 	return err
 }
 
-// Match is Verify, and returns what the write commits to: the document itself, or its Transport. No file matches the
-// certification of a bill that has ended.
+// Match is Verify, and returns what the write commits to: the document itself, or its Transport, which also comes with
+// ErrWrapped. No file matches the certification of a bill that has ended.
 func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	event, err := trade.ParseEvent(w)
 	certifies := err == nil && event.Op == trade.OpCertify
@@ -174,8 +172,8 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
 	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:
-		if !d.PlainRequest {
-			return nil, ErrWrapped
+		if !d.Request {
+			return d.Transport, ErrWrapped
 		}
 		return d.Transport, nil
 	case d.slip != nil:

@@ -17,6 +17,7 @@ const (
 	OtherBill   Verdict = "other-bill"
 	NotLive     Verdict = "not-live" // surrendered, ended or never issued
 	Stale       Verdict = "stale"
+	Wrapped     Verdict = "wrapped" // the file holds the bill's document, and nothing proves the rest of it
 	Unconfirmed Verdict = "unconfirmed"
 	Locked      Verdict = "locked"
 	GoodTitle   Verdict = "good-title"
@@ -25,6 +26,7 @@ const (
 // Errors for the verdicts, besides document.ErrNotLive and ErrStale.
 var (
 	ErrOtherBill   = errors.New("it is not of the bill that you have asked about")
+	ErrOnlyInside  = errors.New(`only the "document" inside it is proved, and anyone may have written its other fields: read and check that document alone`)
 	ErrUnconfirmed = errors.New("nothing shows that it is up to date")
 	ErrLocked      = errors.New("the bill is not free")
 )
@@ -34,8 +36,18 @@ type Judgement struct {
 	Verdict Verdict `json:"verdict,omitempty"`
 	// Lock is "pledged", "presented", "offered" or "taken" if the bill was not free, under any verdict.
 	Lock string `json:"lock,omitempty"`
+	// Inside says, under any verdict, that what matched is not the reader's file, but the transport document in it.
+	Inside bool `json:"inside_request,omitempty"`
 
 	reason error
+}
+
+// OfWrapper turns the judgement of a document into that of a file which holds the document among other fields.
+func (j Judgement) OfWrapper() Judgement {
+	if j.Inside = true; j.Verdict != OtherBill && j.Verdict != NotLive && j.Verdict != Stale {
+		j.Verdict, j.reason = Wrapped, ErrOnlyInside
+	}
+	return j
 }
 
 // Err returns why the title is not good, or nil if it is.
@@ -57,24 +69,28 @@ type Moment struct {
 
 // Judge gives the verdict for a reader that has asked about a bill by its normalized id, or about none.
 func (m Moment) Judge(asked string) Judgement {
-	lock := m.lock()
-	switch {
+	verdict, reason := m.verdict(asked)
+	return Judgement{Verdict: verdict, Lock: m.lock(), reason: reason}
+}
+
+func (m Moment) verdict(asked string) (Verdict, error) {
+	switch lock := m.lock(); {
 	case asked != "" && asked != m.Bill:
-		return Judgement{OtherBill, lock, fmt.Errorf("%w: it is of bill %s, and not of %s", ErrOtherBill, m.Bill, asked)}
+		return OtherBill, fmt.Errorf("%w: it is of bill %s, and not of %s", ErrOtherBill, m.Bill, asked)
 	case m.Version == 0:
-		return Judgement{NotLive, lock, fmt.Errorf("%w, or never was: bill %s had not been issued", document.ErrNotLive, m.Bill)}
+		return NotLive, fmt.Errorf("%w, or never was: bill %s had not been issued", document.ErrNotLive, m.Bill)
 	case m.State != trade.Active:
-		return Judgement{NotLive, lock, fmt.Errorf("%w: it was issued as bill %s, but it is %v", document.ErrNotLive, m.Bill, m.State)}
+		return NotLive, fmt.Errorf("%w: it was issued as bill %s, but it is %v", document.ErrNotLive, m.Bill, m.State)
 	case errors.Is(m.Unfresh, ErrStale):
-		return Judgement{Stale, lock, m.Unfresh}
+		return Stale, m.Unfresh
 	case m.Unfresh != nil:
-		return Judgement{Unconfirmed, lock, m.Unfresh}
+		return Unconfirmed, m.Unfresh
 	case asked == "":
-		return Judgement{Unconfirmed, lock, ErrNoBill}
+		return Unconfirmed, ErrNoBill
 	case lock != "":
-		return Judgement{Locked, lock, fmt.Errorf("%w, but %s: %s", ErrLocked, lock, m.Summary(m.Bill))}
+		return Locked, fmt.Errorf("%w, but %s: %s", ErrLocked, lock, m.Summary(m.Bill))
 	}
-	return Judgement{Verdict: GoodTitle}
+	return GoodTitle, nil
 }
 
 func (m Moment) lock() string {

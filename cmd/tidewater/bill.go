@@ -129,9 +129,10 @@ func (a *app) checkTitle(ctx context.Context, c *client.Client, read client.Read
 		Live bool `json:"live"`
 		*client.Bill
 	}{title.Judgement, title.Live(), bill}
-	verdict := fmt.Sprintf("%s is the live document of bill %s%s.", path, bill.ID, onlyIf(title.Lock != "", ", which is "+title.Lock))
+	subject := onlyIf(title.Inside, `the "document" inside `) + path
+	verdict := fmt.Sprintf("%s is the live document of bill %s%s.", subject, bill.ID, onlyIf(title.Lock != "", ", which is "+title.Lock))
 	if title.State != trade.Active {
-		verdict = fmt.Sprintf("%s was issued as bill %s, but is %v.", path, bill.ID, title.State)
+		verdict = fmt.Sprintf("%s was issued as bill %s, but is %v.", subject, bill.ID, title.State)
 	}
 	if title.State != bill.State { // the holder of the new document has no claim under this one, so it is kept apart
 		result = map[string]any{"verdict": title.Verdict, "live": false, "position": bill.Position, "id": bill.ID, "state": title.State, "replaced_by": bill}

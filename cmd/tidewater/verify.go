@@ -141,7 +141,7 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	if result.unjudged != nil {
 		return result.unjudged
 	}
-	if result.title != nil {
+	if !result.Valid && result.Verdict != "" {
 		return cmp.Or(a.print(result, result.write), titleError(path, result.Judgement))
 	}
 	if !result.Valid {
@@ -252,6 +252,8 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 		}
 		if matched, err = v.document.Match(proved.Write, salt); errors.Is(err, document.ErrSaltInIssue) {
 			err = fmt.Errorf("%w: name that with --salt-from", err)
+		} else if errors.Is(err, document.ErrWrapped) {
+			err = nil // It gets a verdict below.
 		}
 	}
 	var title *dossier.Finding
@@ -259,14 +261,8 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 		title, err = v.holdToDemand(proved)
 	}
 	switch {
-	case title != nil:
-		result := verdict{File: path, Valid: err == nil, Judgement: title.Judgement, provedFacts: v.facts(proved, matched), title: title}
-		if err != nil {
-			result.Error = titleError(path, title.Judgement).Error()
-		}
-		return result
-	case err == nil:
-		return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
+	case title != nil, err == nil:
+		return v.verdictOnProved(path, proved, matched, title)
 	case exitStatus(err) == exitRefused:
 		return verdict{File: path, Void: errors.Is(err, receipt.ErrVoid), Error: notValid(path, err).Error()}
 	case errors.Is(err, document.ErrNotCompared):

@@ -22,7 +22,6 @@ type dossierVerdict struct {
 	Error string `json:"error,omitempty"`
 	*dossier.Finding
 	Anchored bool `json:"anchored"`
-	Inside   bool `json:"inside_request,omitempty"` // as in a verdict
 }
 
 func (a *app) verifyDossier(v *verification, path string, content []byte, extract string) error {
@@ -41,7 +40,9 @@ func (a *app) verifyDossier(v *verification, path string, content []byte, extrac
 		result.Finding, err = d.Verify(v.check, v.demand)
 	}
 	if result.Finding != nil && v.document != nil && v.document.Checksum != result.Checksum {
-		if result.Inside = v.document.PlainRequest && v.document.Transport.Checksum == result.Checksum; !result.Inside {
+		if inside := v.document.Transport; inside != nil && inside.Checksum == result.Checksum {
+			result.Judgement = result.OfWrapper()
+		} else {
 			result.Finding, err = nil, errors.New("the document in it is not the one that --file names")
 		}
 	}
@@ -84,7 +85,7 @@ func extractDocument(path string, content []byte) error {
 func (v dossierVerdict) write(w io.Writer) {
 	writeHeadline(w, v.Finding)
 	if writeDossier(w, v.Finding); v.Inside {
-		fmt.Fprintln(w, "The bill is the transport document inside the issuance request that --file names. The rest of the request is not proved.")
+		fmt.Fprintln(w, "The bill is the transport document inside the file that --file names. The rest of that file is not proved.")
 	}
 	if writeCautions(w, v.Finding); !v.Anchored {
 		fmt.Fprintln(w, noAnchorWarning)

@@ -13,6 +13,7 @@ var headlines = map[dossier.Verdict]string{
 	dossier.GoodTitle:   "Good title",
 	dossier.Locked:      "Locked",
 	dossier.Unconfirmed: "True, but not shown to be up to date",
+	dossier.Wrapped:     "True of only a part of the file",
 	dossier.Stale:       "Not fresh",
 	dossier.NotLive:     "Not live",
 	dossier.OtherBill:   "Another bill",
@@ -23,6 +24,8 @@ func titleError(path string, j dossier.Judgement) error {
 	switch j.Verdict {
 	case dossier.GoodTitle:
 		return nil
+	case dossier.Wrapped:
+		return exitError{exitNotNow, fmt.Errorf("the file holds the bill, and more: %w", j.Err())}
 	case dossier.Unconfirmed, dossier.Locked:
 		return exitError{exitNotNow, fmt.Errorf("%s shows no good title: %w", path, j.Err())}
 	}

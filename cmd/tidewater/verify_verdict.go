@@ -14,7 +14,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-const insideRequest = "  \tThat is the transport document inside this issuance request. The rest of the request is not proved.\n"
+const insideRequest = "  \tThat is the transport document inside this file. The rest of the file is not proved.\n"
 
 // verdict is what verify says of one receipt.
 type verdict struct {
@@ -22,7 +22,7 @@ type verdict struct {
 	Valid             bool   `json:"valid"`
 	Void              bool   `json:"void,omitempty"` // it is signed, but a recovery has given its entry up
 	Error             string `json:"error,omitempty"`
-	dossier.Judgement        // of a certification
+	dossier.Judgement        // of a certification, or of a file that only holds the document
 	*provedFacts
 
 	title    *dossier.Finding
@@ -38,8 +38,7 @@ type provedFacts struct {
 	Key      *uint32            `json:"key,omitempty"`
 	Document string             `json:"document,omitempty"`
 	Time     entry.Time         `json:"time,omitempty"`
-	Checksum *document.Checksum `json:"checksum,omitempty"`       // of the file that matched
-	Inside   bool               `json:"inside_request,omitempty"` // what matched is the transport document in the file
+	Checksum *document.Checksum `json:"checksum,omitempty"` // of the file that matched
 	Size     uint64             `json:"size"`
 	Root     merkle.Hash        `json:"root"`
 	Signers  []entry.Voter      `json:"signers"`
@@ -54,6 +53,26 @@ type provedFacts struct {
 	Approval *trade.Approval `json:"approval,omitempty"` // the two keys that signed
 
 	anchorRelation string
+}
+
+// verdictOnProved judges a true receipt. matched is nil if no file was given, and title if none was asked about.
+func (v *verification) verdictOnProved(path string, p *receipt.Proved, matched *document.Document, title *dossier.Finding) verdict {
+	result := verdict{File: path, provedFacts: v.facts(p, matched), title: title}
+	if title != nil {
+		result.Judgement = title.Judgement
+	}
+	if matched != v.document {
+		result.Judgement = result.OfWrapper()
+	}
+	// A receipt is valid with the request from which its bill was issued, though that request gives no title.
+	result.Valid = result.Verdict == dossier.GoodTitle || title == nil && (!result.Inside || v.document.Request)
+	if !result.Valid {
+		result.Error = titleError(path, result.Judgement).Error()
+	}
+	if title != nil {
+		title.Judgement = result.Judgement
+	}
+	return result
 }
 
 func (v *verification) facts(p *receipt.Proved, matched *document.Document) *provedFacts {
@@ -71,7 +90,7 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 		}
 	}
 	if matched != nil {
-		f.Checksum, f.Inside = &matched.Checksum, matched != v.document
+		f.Checksum = &matched.Checksum
 	}
 	if f.Anchored {
 		pinned := v.anchor.Certificate.Size
@@ -100,6 +119,8 @@ func describeProved(p *receipt.Proved) string {
 func (v verdict) write(w io.Writer) {
 	if v.title != nil {
 		writeHeadline(w, v.title)
+	} else if !v.Valid {
+		fmt.Fprintf(w, "%s: %s\n", headlines[v.Verdict], v.Event)
 	} else {
 		fmt.Fprintf(w, "Valid: %s\n", v.Event)
 	}

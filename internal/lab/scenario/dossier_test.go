@@ -72,7 +72,8 @@ func TestADossierHoldsOnlyWhatIsProved(t *testing.T) {
 		shipper1 0 bill dossier --file request.json --proof issue.json --out d.json
 		bank1 0 bill dossier --file forged.json --proof issue.json --ref nonce --out d.json
 		bank5 3 verify d.json --file bill.json --extract bill.json
-		bank5 1 verify d.json --file forged.json => not the one that --file names
+		bank5 3 verify d.json --file forged.json => only a part of the file
+		bank5 1 verify d.json --file samples/bill.json => not the one that --file names
 		bank5 1 verify <(sed "s,\"document\": .*,\"document\": \"$(base64 <forged.json | tr -d '\n')\"," d.json) => not the document
 		bank5 0 verify d.json --bill shipper1/b-1 --ref nonce
 		bank5 1 verify d.json --bill shipper1/B-2 --ref nonce => it is of bill shipper1/B-1

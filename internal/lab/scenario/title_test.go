@@ -76,7 +76,7 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 	d.script(`
 		shipper1 0 bill issue --file request.json --holder bank1 --blank --receipt r.json --json => ` + checksum + `
 		bank1    0 verify r.json --file samples/bill.json => ` + checksum + `
-		bank1    0 verify r.json --file request.json => ` + checksum + `; rest of the request is not proved
+		bank1    0 verify r.json --file request.json => ` + checksum + `; rest of the file is not proved
 		bank1    1 verify r.json --file changed.json => not the document
 		bank1    0 bill show --file samples/bill.json --proof r.json => live document
 		shipper1 0 bill issue --file samples/bill.json --holder bank1 --blank => Already saved`)

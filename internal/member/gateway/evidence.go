@@ -59,7 +59,7 @@ type TitleCheck struct {
 
 // CheckedBill says what a document is worth now.
 type CheckedBill struct {
-	Verdict string          `json:"verdict" enum:"good-title,locked,not-live,other-bill" doc:"Release money or goods only on good-title: the bill is the one asked about, and is live and free."`
+	Verdict string          `json:"verdict" enum:"good-title,locked,wrapped,not-live,other-bill" doc:"Release money or goods only on good-title: the bill is the one asked about, and is live and free. On wrapped, only the document inside the file is proved: check that alone."`
 	Lock    string          `json:"lock,omitempty" enum:"pledged,presented,offered,taken" doc:"Why the bill is not free."`
 	Live    bool            `json:"live" doc:"The verdict is good-title or locked."`
 	State   trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
@@ -78,7 +78,6 @@ func (c *call) checkBill(in *TitleCheck) (*CheckedBill, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.PlainRequest = file.PlainRequest && in.Receipt.Value != nil // A dossier holds only what is proved.
 	title, err := c.Client.CheckTitle(c.ctx, client.Read{}, in.ID, file, issue)
 	if err != nil {
 		return nil, err

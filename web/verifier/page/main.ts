@@ -5,7 +5,7 @@ import { type Inputs, Invalid, isDossier, readGenesis, verify, verifyDossier } f
 import { judgeCertification } from "../src/title.js";
 import { dossierSections } from "./dossier.js";
 import { element } from "./element.js";
-import { ledgerSection, provedSections, ruled, validVerdict, verdict } from "./report.js";
+import { ledgerSection, provedSections, ruled, validVerdict, verdict, wrappedVerdict } from "./report.js";
 import { Slot, Unreadable } from "./slot.js";
 import { judged } from "./title.js";
 
@@ -135,7 +135,7 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
     checkAge = () => checkFresh(proved.entry, inputs);
     return [isProofUnused ? lacksAnchor() : headline, ...provedSections(proved)];
   } catch (error) {
-    const isTrue = error instanceof Invalid && error.reason === "not-compared";
+    const isTrue = error instanceof Invalid && ["not-compared", "wrapped"].includes(error.reason);
     return [rejection(error), ...(isTrue ? provedSections(verify({ ...undemanding, document: undefined })) : [])];
   }
 }
@@ -160,6 +160,7 @@ function rejection(error: unknown): HTMLElement {
   if (!(error instanceof Invalid)) {
     return verdict("undecided", "No verdict", `The files could not be checked. Choose them again. (${String(error)})`);
   }
+  if (error.reason === "wrapped") return wrappedVerdict();
   const sentence = `${error.message.charAt(0).toUpperCase()}${error.message.slice(1)}.`;
   return ruled(verdict(...headline(error), sentence), error.reason);
 }

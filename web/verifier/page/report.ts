@@ -24,13 +24,21 @@ export function ruled(headline: HTMLElement, reason: string): HTMLElement {
 }
 
 /** The headline for a valid receipt that is no certification. */
-export function validVerdict({ documentMatched, position }: Proved): HTMLElement {
+export function validVerdict({ documentMatched, insideRequest, position }: Proved): HTMLElement {
+  if (insideRequest) return wrappedVerdict("Valid receipt, but of only a part of the file");
   const title = documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
   return verdict(
     "valid",
     title,
     `This entry is committed at position ${position} of the ledger below. That proves a past event, and no title to a bill.`,
   );
+}
+
+/** The verdict on a file that holds a bill's document among other fields, whatever the evidence. */
+export function wrappedVerdict(title = "True of only a part of the file"): HTMLElement {
+  const advice =
+    'The bill is the "document" inside your file. Anyone may have written the rest, so read and check that document alone.';
+  return ruled(verdict("limited", title, advice), "wrapped");
 }
 
 /** What a valid receipt proves, who signed, and what is left open. */
@@ -139,7 +147,7 @@ function limits(proved: Proved): string[] {
 /** What no receipt proves, in a dossier or alone. */
 export function nodeLimits({ entry, insideRequest, anchor, size }: Proved): string[] {
   const limits = [];
-  if (insideRequest) limits.push("The rest of the issuance request, such as to whom it says to issue the bill.");
+  if (insideRequest) limits.push("The rest of your file, such as to whom it says to issue the bill.");
   if (!anchor || anchor.size < size) {
     limits.push(
       "That these nodes were still in charge. The keys of a majority of retired nodes could make a false receipt; an anchor from after they retired would refuse it.",

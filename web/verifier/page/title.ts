@@ -2,7 +2,7 @@
 
 import { timeText } from "../src/fresh.js";
 import { Limited, type Title } from "../src/index.js";
-import { ruled, verdict } from "./report.js";
+import { ruled, verdict, wrappedVerdict } from "./report.js";
 
 const locks = {
   pledged: "pledged to its holder",
@@ -19,6 +19,7 @@ export function judged<Found extends Title>(check: () => Found): [headline: HTML
   } catch (error) {
     if (!(error instanceof Limited)) throw error;
     const title = error.finding as Found;
+    if (error.reason === "wrapped") return [wrappedVerdict(), title];
     const advice =
       "It may have moved on since, or be void. To know, enter the bill, and your reference or a greatest age.";
     const headline =

@@ -12,14 +12,14 @@ const maxExponent = 400;
 
 /**
  * Checks that the file is the one to which an entry commits. The issue or certification of a bill may instead commit to the
- * transport document inside a DCSA issuance request.
+ * transport document in it: that is "inside" a DCSA issuance request, and "wrapped" in any other file.
  */
 export function checkDocument(
   file: Uint8Array,
   salt?: Uint8Array,
   commitment?: Uint8Array,
   event?: string,
-): "whole" | "inside" {
+): "whole" | "inside" | "wrapped" {
   const whole = checksum(file);
   const certifies = event === "bill certify";
   const noDocument = certifies
@@ -38,8 +38,7 @@ export function checkDocument(
     ? "its content, or the receipt's salt, has changed"
     : "its bytes, which include its line ends, or the receipt's salt, have changed";
   demand(inside && matches(canonicalSum(inside)), "document", cause);
-  demand(isPlainRequest(value!), "document", wrapped);
-  return "inside";
+  return isRequest(value!) ? "inside" : "wrapped";
 }
 
 export const wrapped = "the file holds the document inside other fields, which nothing proves";
@@ -52,8 +51,12 @@ const requestFields = [
   "transportDocumentReplacements",
 ];
 
-/** Tells whether JSON that holds a transport document has no field around it which an issuance request does not have. */
-const isPlainRequest = (value: object) => Object.keys(value).every((name) => requestFields.includes(name));
+/** A term's name may have any case, and white space around it. Go takes İ for a capital i, and the Kelvin sign for a k. */
+const term = /^\p{White_Space}*(number|version|holder|consignee|endorsee|straight|blank)\p{White_Space}*$/u;
+const isTerm = (name: string) => term.test(name.replaceAll("İ", "i").toLowerCase());
+
+/** Tells whether nothing stands around a transport document but the fields of an issuance request, and terms. */
+const isRequest = (value: object) => Object.keys(value).every((name) => requestFields.includes(name) || isTerm(name));
 
 const textOf = (file: Uint8Array) => new TextDecoder(encodingOf(file)).decode(file);
 

@@ -54,7 +54,7 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     bill = within(`the event at position ${position}`, () => follow(bill, entry));
     if (index === 0) {
       const isInside = (each: Uint8Array) =>
-        within("the document", () => checkDocument(each, salt, entry.commitment, entry.event)) === "inside";
+        within("the document", () => checkDocument(each, salt, entry.commitment, entry.event)) !== "whole";
       demand(!isInside(document), "document", wrapped);
       insideRequest = inputs.document !== undefined && isInside(inputs.document);
     }
@@ -65,7 +65,8 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     bill = certify(bill!, last.entry);
   }
   const certified = file.certification !== undefined;
-  return judgeTitle(bill!.id, bill, last!, inputs, { document, history, certified, last: { ...last!, insideRequest } });
+  last = { ...last!, insideRequest };
+  return judgeTitle(bill!.id, bill, last, inputs, { document, history, certified, last });
 }
 
 /** A certification is of a number, which may have passed to another document. */

@@ -22,6 +22,7 @@ export type Reason =
   | "not-live"
   | "stale"
   | "other-bill"
+  | "wrapped"
   | "unconfirmed"
   | "locked"
   | "needs-bill";

@@ -1,7 +1,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
 import { certificateShape, signersOf, type Signer } from "./certificate.js";
-import { checkDocument } from "./document.js";
+import { checkDocument, wrapped } from "./document.js";
 import { readEntry, type Entry } from "./entry.js";
 import { checkFresh } from "./fresh.js";
 import { demand, within } from "./invalid.js";
@@ -41,7 +41,7 @@ export interface Proved {
   hasSalt: boolean;
   /** Whether a document was given. If so, it matched. */
   documentMatched: boolean;
-  /** What matched is the transport document inside the file, an issuance request. The rest of that is not proved. */
+  /** What matched is the transport document inside the file. The rest of the file is not proved. */
   insideRequest: boolean;
   /**
    * Present if an anchor was given. `joined` means that both are shown to lie on one history.
@@ -95,9 +95,11 @@ export function verify(files: Inputs): Proved {
     files.document &&
     within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
   const asksForTitle = files.bill ?? files.ref ?? (write?.certified ? files.maxAge : undefined);
-  if (asksForTitle !== undefined) judgeCertification(proved, files);
+  const found = { ...proved, documentMatched: matched !== undefined, insideRequest: (matched ?? "whole") !== "whole" };
+  if (asksForTitle !== undefined) judgeCertification(found, files);
   else checkFresh(proved.entry, files);
-  return { ...proved, documentMatched: files.document !== undefined, insideRequest: matched === "inside" };
+  demand(matched !== "wrapped", "wrapped", wrapped);
+  return found;
 }
 
 type Receipt = Omit<ReturnType<typeof receiptShape>, "format" | "salt"> & { salt?: Uint8Array };

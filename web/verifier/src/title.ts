@@ -1,5 +1,6 @@
 // The section "Good title" of docs/formats.md.
 
+import { wrapped } from "./document.js";
 import type { Write } from "./entry.js";
 import { checkFresh, timeText, type Freshness } from "./fresh.js";
 import { demand, Invalid } from "./invalid.js";
@@ -25,10 +26,10 @@ export interface Title {
   lock?: "pledged" | "presented" | "offered" | "taken";
 }
 
-/** Says that evidence is true and its bill was live, but that it is not shown to be fresh, or the bill was not free. */
+/** Says that evidence is true and its bill was live, but that it proves only a part of the file, or is not shown to be fresh, or the bill was not free. */
 export class Limited<Found extends Title = Title> extends Invalid {
   constructor(
-    reason: "unconfirmed" | "locked",
+    reason: "wrapped" | "unconfirmed" | "locked",
     message: string,
     readonly finding: Found,
   ) {
@@ -70,7 +71,11 @@ export function judgeTitle<More>(
   const { state, holder, endorsee } = claim;
   demand(state === "active", "not-live", `it was issued as bill ${bill}, but at ${timeText(time)} it was ${state}`);
   const title = { ...more, bill, time, state, holder, endorsee, lock: lockOf(claim, time) };
+  const demandWholeFile = () => {
+    if (last.insideRequest) throw new Limited("wrapped", wrapped, title);
+  };
   if ((asked.ref ?? asked.maxAge) === undefined) {
+    demandWholeFile();
     throw new Limited(
       "unconfirmed",
       "nothing shows that it is up to date, so the bill may have moved on or be void",
@@ -84,6 +89,7 @@ export function judgeTitle<More>(
     "a recovery has replaced the nodes that certified it, so ask for a new certification",
   );
   checkFresh(entry, asked);
+  demandWholeFile();
   if (title.lock) throw new Limited("locked", `the bill is not free, but ${title.lock}`, title);
   return title;
 }

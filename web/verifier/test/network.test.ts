@@ -244,14 +244,24 @@ test("no dossier passes a void, changed or stale document", async (t) => {
   await t.test("beside the issuance request that the bill was issued from", () => {
     pack("--from requested.json --ref fourth", "requested.json");
     const demand = { bill: "shipper1/D-3", ref: "fourth" };
-    const ours = verifyDossier({ ledger, dossier: file("requested.json"), document: file("sand.json"), ...demand });
-    const theirs = (name: string) =>
-      attempt("bank1", `verify requested.json --bill ${demand.bill} --ref ${demand.ref} --file ${name}`);
-    assert.ok(ours.last.insideRequest && JSON.parse(theirs("sand.json").stdout).inside_request);
     writeFileSync(path("gold.json"), atob(gold));
-    assert.deepEqual([theirs("sand.json").status, theirs("gold.json").status], [0, 1]);
-    const forged = { ledger, dossier: file("requested.json"), document: file("gold.json"), ...demand };
-    assert.throws(() => verifyDossier(forged), { reason: "document", message: /inside other fields/ });
+    writeFileSync(path("inner.json"), JSON.stringify(sand));
+    for (const [name, want, status] of [
+      ["inner.json", "good-title", 0],
+      ["sand.json", "wrapped", 3],
+      ["gold.json", "wrapped", 3],
+    ] as const) {
+      const ours = outcome(() =>
+        verifyDossier({ ledger, dossier: file("requested.json"), document: file(name), ...demand }),
+      );
+      const theirs = attempt("bank1", `verify requested.json --bill ${demand.bill} --ref ${demand.ref} --file ${name}`);
+      assert.deepEqual(
+        [ours, JSON.parse(theirs.stdout).verdict, theirs.status],
+        [status ? want : "valid", want, status],
+      );
+    }
+    assert.ok(check("d-3.json", { document: file("sand.json") }).insideRequest);
+    assert.throws(() => check("d-3.json", { document: file("gold.json") }), { reason: "wrapped" });
   });
   await t.test("a void document beside a lone certification", () => {
     const { certification, lineage, salt } = voided;
