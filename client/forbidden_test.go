@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -35,5 +37,29 @@ func TestWriteUnderAnUnknownKeyIsNeverRefused(t *testing.T) {
 		if wantError(t, err, client.NotNow, client.RuleForbidden, false); time.Since(began) > 3*time.Second {
 			t.Errorf("the answer took %v", time.Since(began))
 		}
+	})
+}
+
+func TestTheRepeatOfASavedWriteUnderARevokedKeyIsUnknown(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		var revoked atomic.Bool
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			if revoked.Load() {
+				call.fail(protocol.CodeForbidden)
+			} else {
+				call.answer(f.save(q))
+			}
+		}
+		save(t, c, record(1))
+		revoked.Store(true)
+		known.Bug(t, "revoked-repeat-not-now", func() error {
+			_, err := c.Write(t.Context(), record(1))
+			if result := client.ResultOf(err); result == client.NotNow {
+				return known.Symptom("a saved write is told: %v", err)
+			} else if result == client.Unknown {
+				return nil
+			}
+			return err
+		})
 	})
 }
