@@ -479,6 +479,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [On a starved machine, calls on detours can time out (open)](client/detours-on-one-core.md)
 - [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
 - [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
+- [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 
 ## Trade
@@ -563,8 +564,8 @@ Bills, credits, documents and bulk issue.
 - [An approval took another document for the filed one](trade/cli7-approval-takes-another-document.md)
 - [An issue committed to a part of its file, and said nothing](trade/cli7-issue-commits-to-part-of-file.md)
 - [A forged bill that held the true one got good title](trade/cli7-wrapped-forgery-gets-good-title.md)
-- [A forgery inside a request's own field gets good title with no caveat (open)](trade/doc7-forgery-in-request-field.md)
-- [A request with a field of its own is issued, and then fails against its receipt (open)](trade/doc7-issued-file-fails-own-receipt.md)
+- [A forgery inside a request's own field gets good title with no caveat](trade/doc7-forgery-in-request-field.md)
+- [A request with a field of its own is issued, and then fails against its receipt](trade/doc7-issued-file-fails-own-receipt.md)
 
 ## Governance
 

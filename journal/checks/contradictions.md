@@ -14,7 +14,7 @@ A model that listed the promises of 0.4.0 found 15 pairs of sentences that disag
 | X8 | Any node takes writes, or observers and retired nodes take none. | The text was corrected. Observers do. |
 | X9 | A client with no node that reaches the leader cannot write, or a detour serves it. | The stronger stands, and the caveat was narrowed to a client with no path at all. |
 | X10 | An unanswered copy is not saved after its expiry, or it can commit later. | Impossible. An entry that was appended in time may already be committed, so no leader may drop it. The promise now names the moment that a client can observe. |
-| X11 | "Not now" means not saved, or under a revoked key it may have been. | The text was corrected: such an answer names no position. A second reader points out that "unknown" would keep the stronger promise. That was not done. |
+| X11 | "Not now" means not saved, or under a revoked key it may have been. | The text was corrected: such an answer names no position. A second reader points out that "unknown" would keep the stronger promise. That is [an open bug](../bugs/client/revoked-repeat-not-now.md). |
 | X12 | A demand for `bill.transfer` covers every new holder, or not `take` and `honour`. | It now covers every event by which the holder gives a bill away, offers and presentations among them. `take` and `honour` are the recipient's acts, and complete what the holder has approved. |
 | X13 | `same-key` and `filer-revoked` always refuse, or a renewal allows the approval. | Both hold. An approval names a version of its instruction, and a renewal makes a new one. |
 | X14 | The wait of 3.8 s followed two lost leaders, or three, and other figures differ. | Each figure now stands once, in the README's known issues. |

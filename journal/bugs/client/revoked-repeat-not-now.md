@@ -1,0 +1,12 @@
+# A revoked key's repeat of a saved write is told "not now" (open)
+
+**Found by** a reading of the promises, by a model, as [contradiction X11](../../checks/contradictions.md).
+
+**How it shows.** A write is saved, and its key is rotated. Under the old key, the repeat is "not now" with the rule `forbidden`: exit 3 from the command, and 503 with no `may_be_saved` from the gateway.
+On real processes it was never "refused". The answer says to repeat the write under a live key, which gives the receipt. But a program that takes "not now" for "not saved" is misled.
+
+**Cause.** Nodes tell a revoked key nothing, and `Error.unjudged` makes that "not now".
+
+**Not tried.** "Unknown" is the true answer. But `unjudged` also serves reads, and the outbox and the check of refusals branch on its result.
+
+**Test.** `TestTheRepeatOfASavedWriteUnderARevokedKeyIsUnknown` is an expected failure.
