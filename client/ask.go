@@ -123,7 +123,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(from *li
 		case q.node != "" && c.network.unlisted(q.node):
 			return c.network.obstacle(q.node)
 		case rest == nil:
-			if tell, wanted := ctx.Value(afterVainRound{}).(func()); wanted && last != nil && c.network.triedAll() {
+			if tell, wanted := ctx.Value(afterVainRound{}).(func()); wanted && last != nil && (c.network.triedAll() || c.elapsed() > dialPatience) {
 				tell()
 			}
 			rest, pause = time.After(min(pause, q.timeLeft(c))), min(2*pause, longestPause)

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/known"
@@ -124,6 +125,28 @@ func TestCloseDoesNotWaitForHistoryThatNoNodeHas(t *testing.T) {
 			began := time.Now()
 			if _ = c.Close(); time.Since(began) > time.Second || lacking != (len(told) == 0) {
 				t.Errorf("lacking is %t, and Close takes %v and tells %v", lacking, time.Since(began), told)
+			}
+		}
+	})
+}
+
+func TestCloseAwaitsTheHistoryOfAFarNodeButNotOfOneWhoseDialHangs(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, dir := closedOverARecovery(t, 4)
+		holder := governance.Names(f.set)[2]
+		f.withholdReceipts(true)
+		f.change(func() {
+			withhold := f.onCall
+			f.onCall = func(call *fakeCall) bool { return call.node != holder && withhold(call) }
+			f.near = map[string]time.Duration{holder: budget.Trip}
+		})
+		for _, hangs := range []bool{true, false} {
+			f.change(func() { f.paused[holder] = hangs })
+			began, told := time.Now(), false
+			c := f.open(dir, client.Options{Recovered: func(client.Recovery) { told = true }})
+			save(t, c, record(10))
+			if _ = c.Close(); time.Since(began) > 1500*time.Millisecond || told == hangs {
+				t.Errorf("hangs is %t, and the command takes %v, and told is %t", hangs, time.Since(began), told)
 			}
 		}
 	})

@@ -14,7 +14,7 @@ import (
 // An order does not say whether the history had forked. So a profile asks the new nodes for the checkpoints that it had seen
 // before, and notes in an empty file that it has their answer. Until then, each of its clients asks again.
 
-// forkPatience is how long Close waits for that answer, so that a short command gets it too. It does not wait once every node has
+// forkPatience is how long Close waits for that answer, so that a short command gets it too. It does not wait once every node in reach has
 // failed to give it, since old history may be missing for days.
 const forkPatience = 2 * time.Second
 
