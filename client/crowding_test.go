@@ -6,7 +6,9 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -41,6 +43,26 @@ func TestAFullPathExcusesSilenceOnlyForAWhile(t *testing.T) {
 		if _, wait := save(t, c, record(1)); wait > 5*time.Second {
 			t.Errorf("the write waited %v", wait)
 		}
+	})
+}
+
+// Between "busy" and the next copy the node owes nothing, so its silence is counted afresh and never reaches budget.Crowd.
+func TestClientLeavesANodeWhosePathIsFullAndWhichKeepsSayingBusy(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		const fault = 6 * time.Second
+		f.crowd(0)
+		began := time.Now()
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				if call.node == "n2" && time.Since(began) < fault {
+					time.AfterFunc(budget.FullLeader, func() { f.change(func() { call.fail(protocol.CodeBusy) }) })
+				} else {
+					call.answer(f.save(q))
+				}
+			}
+		})
+		_, wait := save(t, c, record(1))
+		known.Bug(t, "client-stays-with-busy-node", func() error { return known.Excess("the wait", wait, budget.Bound, fault+time.Second) })
 	})
 }
 

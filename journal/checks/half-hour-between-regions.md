@@ -17,4 +17,4 @@ The report lists eight of them. They are the kinds of `slow-links` and `faults-i
 | resets at five nodes | 2.4 |
 | five nodes wiped, and a sixth cut off | 2.5 |
 
-In the long waits that we read, the client's entry node said "too much of this member's backlog is waiting" up to three times, each after 0.6 to 1.1 s, and the client stayed with it. That is the first thing to trace.
+In the long waits that we read, the client's entry node said "too much of this member's backlog is waiting" up to three times, each after 0.6 to 1.1 s, and the client stayed with it. Fake nodes have since [shown how that can happen](../bugs/client/client-stays-with-busy-node.md).

@@ -2,8 +2,10 @@ package intake
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/budget"
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestABatchWhoseVerdictIsLostIsSentAgainInTime(t *testing.T) {
@@ -16,4 +18,17 @@ func TestABatchWhoseVerdictIsLostIsSentAgainInTime(t *testing.T) {
 	s.expect(0)
 	s.now = sent + budget.Bound - budget.Commit
 	s.expect(1)
+}
+
+func TestALargeBatchIsNotSentAgainWhileItCrossesANarrowLink(t *testing.T) {
+	const size, bytesPerSecond = 1_000_000, 6_000_000 / 8
+	s, b := newStage(t), newBatch("bank1", 16)
+	if b.Requests[0] = make([]byte, size); !s.Accept(s.now, b) {
+		t.Fatal("the desk turns the batch away")
+	}
+	s.expect(1)
+	s.now += size * time.Second / bytesPerSecond
+	known.Bug(t, "large-call-is-forwarded-twice", func() error {
+		return known.Excess("the number of further copies", len(s.Ready(s.now, &s.status, s.room).Send), 0, 1)
+	})
 }

@@ -6,6 +6,10 @@
 
 **No fix has been tried.** The second node could judge the write by its own committed state, which needs a new call.
 
-Six cores cannot show the gain of that. In four runs, the worst write was a saved one: 8.8 and 15.4 s at the script's rate, and 3.2 and 3.4 s at 12,000 writes/s.
+**Arithmetic.** At a round trip of 180 ms, `internal/budget` allows 650 ms to notice the fault, 700 to replace the leader and 370 to commit, which makes 1,720 ms.
+The second commit brings that to 2,090 ms, or 2,270 if the second node is far. An answer from its own state would make 1,720 to 1,900 ms, but only from a node that has caught up, and here three of seven are 5 s behind.
+Saved writes took 1.36 to 1.95 s in this case, so in the worst run even one far round trip would break the bound.
+
+Six cores cannot show the gain of such a call. In four runs, the worst write was a saved one: 8.8 and 15.4 s at the script's rate, and 3.2 and 3.4 s at 12,000 writes/s.
 
 **Test.** The script `refusals-after-failover` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Test.** `TestCloseDoesNotWaitForHistoryThatNoNodeHas` failed on the old code. On real nodes the commands now take 0.1 s or less.
 
-**Cost.** One call to each node for each such command. While a node's first dial hangs, the command can still wait up to 2 s before it exits.
+**Cost.** One call to each node for each such command. While a node's first dial hangs, the command [still waits](command-awaits-hanging-dial.md) before it exits.
