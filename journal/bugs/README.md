@@ -113,6 +113,8 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Twelve voters save nothing for seconds on pipes of 1 Mbit/s (open)](links/narrow-pipes-stall-twelve.md)
 - [One fault could break the bound by the timers alone](links/timers-pass-the-bound.md)
 - [A node stopped at its start, because it still held its own port](links/port-still-held-after-standing-by.md)
+- [A large call is forwarded twice over a narrow link (open)](links/large-call-is-forwarded-twice.md)
+- [Writes stall while a needed voter's connections keep being reset (open)](links/resets-stall-needed-voter.md)
 
 ## Load
 
@@ -366,6 +368,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [Each command waited 2 s for history that the recovered nodes lacked](recovery/rcv7-commands-wait-for-old-checkpoint.md)
 - [A base took its earlier history from one source only](recovery/rcv7-plan-carries-one-sources-history.md)
 - [New nodes called entries lost that lay in their buckets' short packs](recovery/rcv7-new-nodes-ignore-buckets-parts.md)
+- [After a recovery, each command waited 2 s for a node whose dial hung](recovery/command-awaits-hanging-dial.md)
 
 ## Upgrades
 
@@ -397,6 +400,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
 - [A recovered node opened its folder under a release that was not accepted](upgrades/recovered-node-opens-too-soon.md)
 - [Damaged voters of a recovery cannot learn that their release is accepted](upgrades/damaged-new-voters-stay-closed.md)
+- [A put that had timed out at a node of 0.4.0 replaced a later, confirmed put (open)](upgrades/late-copy-through-old-node.md)
 
 ## Client
 
@@ -481,6 +485,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
 - [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
+- [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
 
 ## Trade
 
