@@ -63,8 +63,10 @@ func removeCopy(spare, kept string) error {
 	var infos [2]fs.FileInfo
 	var keys [2]sig.Signer
 	for i, path := range [...]string{spare, kept} {
-		infos[i], _ = os.Stat(path)
-		keys[i], _ = readKey(path) // what cannot be read is not known to be a copy
+		if info, err := os.Stat(path); err == nil { // what cannot be read is not known to be a copy
+			infos[i] = info
+			keys[i], _ = readKey(path)
+		}
 	}
 	if keys[0] == nil || keys[1] == nil || keys[0].Public() != keys[1].Public() || os.SameFile(infos[0], infos[1]) {
 		return nil

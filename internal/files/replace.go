@@ -30,6 +30,9 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 // CreateOnce makes a file that only its owner can read, and its folder, unless the file exists. It links
 // the whole file into place, so that programs which race all read the same content afterwards.
 func CreateOnce(path string, content []byte) error {
+	if _, err := os.Lstat(path); err == nil { // which needs no room on the disk
+		return SyncDir(filepath.Dir(path))
+	}
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}

@@ -249,6 +249,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [Under load, the short pack around a snapshot was never uploaded](storage/rcv7-part-past-snapshot-never-uploads.md)
 - [A bucket that is deleted before a node's first question passes for another account (open)](storage/deleted-bucket-passes-for-another-account.md)
 - [Past an accepted loss, a node is ready before its bucket can serve a recovery (open)](storage/ready-before-bucket-can-recover.md)
+- [One refused request makes two private servers one account for good (open)](storage/rcv8-one-refusal-shares-account-for-good.md)
 
 ## Disks
 
@@ -287,6 +288,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [An operator could vouch for another node's disk if the copy lacked its labels](disks/vouch-takes-unlabelled-copy.md)
 - [An operator could vouch for another node's unlabelled log if the data folder had kept its label](disks/rcv6-vouch-takes-unlabelled-log-folder.md)
 - [An operator could vouch for a disk that its own labels showed to be old](disks/ops7-vouch-takes-known-old-copy.md)
+- [An operator can vouch for a disk that the node has since replaced (open)](disks/rcv8-vouch-takes-replaced-disk.md)
 
 ## Recovery
 
@@ -369,6 +371,10 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A base took its earlier history from one source only](recovery/rcv7-plan-carries-one-sources-history.md)
 - [New nodes called entries lost that lay in their buckets' short packs](recovery/rcv7-new-nodes-ignore-buckets-parts.md)
 - [After a recovery, each command waited 2 s for a node whose dial hung](recovery/command-awaits-hanging-dial.md)
+- [After a recovery, a sound pack before a wholly lost pack is unusable (open)](recovery/rcv8-lost-pack-strands-earlier-packs.md)
+- [A replaced order's tail makes a later plan report a fork (open)](recovery/rcv8-replaced-orders-tail-spoils-bucket.md)
+- [In the simulator, a recovery has chosen a base without a root entry that a pooled disk held (open)](recovery/simulated-base-omits-a-root.md)
+- [In the simulator, a change of nodes after a recovery sometimes does not finish (open)](recovery/simulated-rejoin-after-recovery.md)
 
 ## Upgrades
 
@@ -486,6 +492,15 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 - [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
+- [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write (open)](client/core8-cancelled-writes-push-expiry.md)
+- [A running gateway goes back on a read-only profile (open)](client/cli8-read-only-session-goes-back.md)
+- [A writer key can hold off its own revocation, and stop its member's other keys (open)](client/core8-fences-block-revocation.md)
+- [One client's timeouts shut a second client of that profile out of a record (open)](client/core8-fences-starve-second-client.md)
+- [After an accepted loss, a checked feed stalls though a majority is up (open)](client/op8-feed-past-loss-never-agrees.md)
+- [A node that is restarted while it rebuilds its state carries no detours (open)](client/path8-restart-in-replay-is-no-guide.md)
+- [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)
+- [A saved repeat becomes a wrong call on a full disk](client/cli8-attempt-forgotten-on-full-disk.md)
+- [A feed to a file is refused after a recovery that lost nothing](client/cli8-list-feed-refused-after-recovery.md)
 
 ## Trade
 
@@ -686,6 +701,7 @@ Receipts, the verifiers, exports and the monitor.
 - [A gap with too few votes hid a fork from the audit](audit/aud5-unsettled-loss-hides-fork.md)
 - [A void receipt got no verdict beside a void anchor or export](audit/aud5-void-receipt-gets-no-verdict.md)
 - [`blame` named nobody if its search met an old accepted loss](audit/ops7-blame-stops-at-old-gap.md)
+- [`audit` says that a bucket holds a lost range which it lacks (open)](audit/op8-audit-claims-lost-range.md)
 
 ## Back office
 

@@ -65,6 +65,7 @@ func Aim(out *os.File) *Target {
 // Output prepares a target. If that was emptied since the last run, it sets the reader back to the first event that the
 // file held, and tells report so.
 func (r *Reader) Output(target *Target, report func(error)) (*Output, error) {
+	r.settles = true
 	out := target.out
 	info, err := out.Stat()
 	if err != nil || !info.Mode().IsRegular() {

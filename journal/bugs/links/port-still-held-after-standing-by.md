@@ -12,6 +12,6 @@
 
 **Where else.** Every use of the node's TCP port goes through `accept`: mending, waiting for a volume or for a vote on the release, and a session that ends for a snapshot. They had the same race, far more rarely. The UDP socket is closed before its `Run` returns. The port for metrics is opened once.
 
-**Test.** `TestThePortIsFreeOnceAcceptReturns` failed five times of five on the old code.
+**Test.** `TestThePortIsFreeOnceAcceptReturns` failed five times of five on the old code. Pausing real nodes in their replay, 500 times, did not hit the moment on either code.
 
 **Cost.** None.

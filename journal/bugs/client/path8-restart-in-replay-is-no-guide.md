@@ -1,0 +1,19 @@
+# A node that is restarted while it rebuilds its state carries no detours
+
+**Found by** an independent test of a write's path, by a model.
+
+**Promise.** P38 and P18: a member that reaches only its own node is served by detours while that node catches up or mends.
+
+**Case.** Three voters hold 2,000,000 small records. n3 loses its state, and begins to replay its ledger. It is killed about a second later, and started again.
+A client that reaches only n3 then waits for the rest of the replay: 2.6, 2.5 and 3.1 s. Without the kill (`--control`) it waits 0.5 to 0.6 s.
+The wait is the replay's length, so costlier entries should make it longer, and a faster machine may stay under 2 s.
+
+**Cause.** `guideWhileRebuilding` (internal/node/standby.go, 9f83f2fc) stands by only if the state is empty or this process has reopened its stores.
+The first replay has stored a part of the state, so the next start passes for a plain one, and keeps its port closed while it replays 1.7 million entries.
+Lead D11 is akin, but is about the tail that a plain kill leaves.
+
+**A possible fix.** Go by how far the state is behind the ledger. `seeksState` in mend.go has the same test for an empty state.
+
+**Open.** No fix has been tried.
+
+**Test.** `scripts/known-issues path8-restart-in-replay-is-no-guide`.
