@@ -2,7 +2,7 @@
 
 Models made these five independent tests of 19c52905. The check of the record was not repeated after the fixes that followed.
 
-Of the 196 scripts of earlier finds, 186 held at 1b461d11, five at a time on eight cores. Seven could not set their case up. Three showed their bug: `lead4-old-enlistments-halt-ledger`, `rec4-route-cut-strands-own-node` and `audit4-since-stuck-on-change-in-lost-pack`.
+Of the 196 scripts of earlier finds, 186 held at 1b461d11, five at a time on eight cores. Seven could not set their case up. Three showed their bug: `lead4-old-enlistments-halt-ledger`, `rec4-route-cut-strands-own-node` and `audit4-since-stuck-on-change-in-lost-pack`. The last now exits 3 for another reason: its anchor is newer than the packs in its bucket.
 
 ## A record of the core, and three bugs of fences
 
