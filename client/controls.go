@@ -29,7 +29,7 @@ func (k keyChanger) passLimits(ctx context.Context, from, to uint32) (onlyReads 
 		return fresh.Limits.OnlyReads(), nil // there is nothing to move, or the member has no controls, or an earlier try has done this
 	}
 	change := governance.ControlChange{Keys: []governance.KeyLimits{{Key: to, Limits: old.Limits.Spelled()}}}
-	if !old.Revoked || roster.ApplyVersion >= governance.KeptLimitsVersion { // Otherwise any change does that.
+	if !old.Revoked || roster.Has(governance.KeptLimits) { // Otherwise any change does that.
 		change.Keys = append(change.Keys, governance.KeyLimits{Key: from})
 	}
 	_, err = k.ledger.Write(ctx, governance.ChangeControls(rand.Text(), change))

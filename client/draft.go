@@ -56,7 +56,7 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 		}
 		d.Subject = &governance.Subject{Proposer: p.Proposer, Ref: p.Ref, Motion: p.Motion}
 	}
-	return nil, errUnsigned(&Unsigned{d, roster.ApplyVersion >= 3})
+	return nil, errUnsigned(&Unsigned{d, roster.Has(governance.ProvedCards)})
 }
 
 func errUnsigned(unsigned *Unsigned) *Error {

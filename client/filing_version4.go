@@ -37,7 +37,7 @@ func (c *Client) objectAsLeader(ctx context.Context, e *trade.Event, write entry
 // mayMeetObjection reads nothing once the ledger is known to run version 5. Only a recovery can take a version back.
 func (c *Client) mayMeetObjection(ctx context.Context, e *trade.Event, write entry.Write) (bool, error) {
 	era := c.order.Load()
-	if c.genesis.Roster().ApplyVersion >= trade.StrictControlsVersion || c.strictIn.Load() == era {
+	if c.genesis.Roster().Has(governance.StrictControls) || c.strictIn.Load() == era {
 		return false, nil
 	}
 	rows, err := c.Get(ctx, Read{}, governance.RosterKey, trade.AppendFiledKey(nil, c.profile.Name, &write))
@@ -48,7 +48,7 @@ func (c *Client) mayMeetObjection(ctx context.Context, e *trade.Event, write ent
 	if err != nil {
 		return false, badRow(err)
 	}
-	if roster.ApplyVersion >= trade.StrictControlsVersion {
+	if roster.Has(governance.StrictControls) {
 		c.strictIn.Store(era)
 		return false, nil
 	}

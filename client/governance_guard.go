@@ -115,7 +115,7 @@ func (p *Proposal) judgeNodes(risks *Progress, nodes []NodeStatus) {
 	risks.caution("these nodes stay, and do not answer now", down)
 	risks.caution("these nodes stay, and count for nothing until they have caught up", unconfirmed)
 	risks.caution("these nodes use a code version or platform key that would not do, and would be shut out", stranded)
-	if p.after.ApplyVersion < 2 && p.roster.Target != nil {
+	if !p.after.Has(governance.SafeSteps) && p.roster.Target != nil {
 		risks.caution("under version 1 of apply, these nodes go on voting and receiving the ledger while an earlier change of nodes waits", expelled)
 	}
 }

@@ -91,7 +91,7 @@ func (r *Roster) PreviewProposal(a Action, size uint64, proved ...Card) (*Roster
 		return nil, err
 	}
 	for _, card := range a.Cards() {
-		if err := card.CheckProof(); err != nil && (card.HasProof() || r.ApplyVersion >= 3 && !slices.Contains(proved, card)) {
+		if err := card.CheckProof(); err != nil && (card.HasProof() || r.Has(ProvedCards) && !slices.Contains(proved, card)) {
 			return nil, err
 		}
 	}
@@ -113,10 +113,10 @@ func (r *Roster) amend(a Action, version int) (*Roster, error) {
 		return nil, err
 	}
 	// A drop lapses open proposals too, since their voters counted on the nodes that it shuts out.
-	if !a.Members.IsZero() || len(a.Rules) > 0 || version >= 2 && d.ShutsOutMoreThan(r) {
+	if !a.Members.IsZero() || len(a.Rules) > 0 || SafeSteps.In(version) && d.ShutsOutMoreThan(r) {
 		d.Epoch++
 	}
-	if version >= 2 {
+	if SafeSteps.In(version) {
 		return d, r.CheckStep(d)
 	}
 	return d, nil

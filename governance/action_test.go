@@ -88,7 +88,7 @@ func TestActionsThatCannotBeProposed(t *testing.T) {
 		{"no platform", governance.Action{Platforms: governance.PlatformChange{Drop: []sig.PublicKey{w.Platform.Public()}}}, "nothing-accepted", "no node could start"},
 		{"no code", code(governance.CodeChange{Drop: []string{"test"}}), "nothing-accepted", "no node could start"},
 		{"all code swapped at once", code(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}, Drop: []string{"test"}}), "nothing-accepted", "accept the new one first"},
-		{"apply ahead of the code", code(governance.CodeChange{ApplyVersion: governance.MaxApplyVersion + 1}), "apply-version", "only up to version 5"},
+		{"apply ahead of the code", code(governance.CodeChange{ApplyVersion: governance.MaxApplyVersion + 1}), "apply-version", fmt.Sprint("only up to version ", governance.MaxApplyVersion)},
 		{"apply not raised", code(governance.CodeChange{ApplyVersion: governance.MaxApplyVersion}), "apply-version", "only raise"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

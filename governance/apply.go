@@ -55,7 +55,7 @@ func isPaced(op entry.Op) bool {
 
 // LeavesPaceToLeader tells whether it is for the leader to hold an op to MaxChangesPerMinute. Before version 3
 // apply does that by ledger time, so a member's changes do not come back while that stands still.
-func (r *Roster) LeavesPaceToLeader(op entry.Op) bool { return r.ApplyVersion >= 3 && isPaced(op) }
+func (r *Roster) LeavesPaceToLeader(op entry.Op) bool { return r.Has(LeadersPace) && isPaced(op) }
 
 // TooManyChanges is the denial of a write past MaxChangesPerMinute.
 func TooManyChanges(member string) *rules.Denial {

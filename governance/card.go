@@ -81,7 +81,7 @@ func (c Card) ProvedKey() []byte {
 }
 
 func proveCard(tx rules.Txn, c rules.Context, r *Roster, document string, card Card) error {
-	if r.ApplyVersion < 3 {
+	if !r.Has(ProvedCards) {
 		return rules.NotNow("apply-version", "proving a card needs version 3 of apply, and version %d is in force", r.ApplyVersion)
 	}
 	if document != "" {
@@ -99,7 +99,7 @@ func proveCard(tx rules.Txn, c rules.Context, r *Roster, document string, card C
 
 // checkProved holds a new proposal to the proofs on the ledger.
 func checkProved(tx rules.Txn, r *Roster, a Action) error {
-	if r.ApplyVersion < 3 {
+	if !r.Has(ProvedCards) {
 		return nil
 	}
 	if card, ok := find(a.Cards(), func(c Card) bool { return tx.Get(c.ProvedKey()) == nil }); ok {

@@ -10,12 +10,6 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// ControlsVersion is the first version of apply in which a member can limit its keys, and demand approvals.
-const ControlsVersion = 4
-
-// KeptLimitsVersion is the first in which a revoked key keeps its limits until a rotation moves them.
-const KeptLimitsVersion = 5
-
 // AllEvents stands in a list of Events for every event, also for those of later versions.
 const AllEvents = "all"
 
@@ -117,8 +111,8 @@ func ChangeControls(ref string, change ControlChange) entry.Write {
 // changeControls is open to a member that has left, which may still hold bills.
 func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, change ControlChange) (*Roster, error) {
 	switch {
-	case r.ApplyVersion < ControlsVersion:
-		return nil, rules.NotNow("apply-version", "limits and approvals need version %d of apply, which the members have yet to put in force by vote", ControlsVersion)
+	case !r.Has(DualControl):
+		return nil, rules.NotNow("apply-version", "limits and approvals need version %d of apply, which the members have yet to put in force by vote", DualControl.Version())
 	case document != "" || len(change.Lists()) == 0 || len(change.Keys) > MaxWriterKeys:
 		return nil, rules.Refuse("malformed", "a change of controls names no document, and sets what needs approval or the limits of 1 to %d keys", MaxWriterKeys)
 	case slices.ContainsFunc(change.Lists(), func(list Events) bool { return !list.isWellFormed() }):
@@ -129,7 +123,7 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 	if m == nil {
 		return nil, rules.NotNow("unknown-member", "%s is not a member", c.Member)
 	}
-	if m.Controls != nil && r.ApplyVersion >= KeptLimitsVersion {
+	if m.Controls != nil && r.Has(KeptLimits) {
 		m.spellRevokedLimits()
 	}
 	m.Controls = cmp.Or(change.Controls, m.Controls, new(Controls))
@@ -139,8 +133,8 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 		case limited.Key >= m.NextKey:
 			return nil, rules.NotNow("unknown-key", "%s has no key %d", m.Name, limited.Key)
 		case i >= 0 && m.Keys[i].Revoked && m.Keys[i].hasLists() && limited.OnlyReads(): // A rotation moves them to its new key.
-			if r.ApplyVersion < KeptLimitsVersion {
-				return nil, rules.NotNow("apply-version", "key %d of %s is revoked, and only from version %d of apply can a change name such a key", limited.Key, m.Name, KeptLimitsVersion)
+			if !r.Has(KeptLimits) {
+				return nil, rules.NotNow("apply-version", "key %d of %s is revoked, and only from version %d of apply can a change name such a key", limited.Key, m.Name, KeptLimits.Version())
 			}
 		case i < 0 || m.Keys[i].Revoked:
 			return nil, rules.Refuse("key-revoked", "key %d of %s is revoked", limited.Key, m.Name)
@@ -150,7 +144,7 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 		m.Keys[i].Limits = &limited.Limits
 	}
 	room := 0
-	if r.ApplyVersion >= KeptLimitsVersion {
+	if r.Has(KeptLimits) {
 		room = MaxWriterKeys - len(slices.DeleteFunc(m.WriterKeys(), func(k Key) bool { return !k.hasLists() }))
 	}
 	m.forgetRevokedLimits(room)

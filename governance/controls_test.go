@@ -58,7 +58,7 @@ func TestWrongChangesOfControls(t *testing.T) {
 }
 
 func TestARevokedKeyKeepsItsLimitsUntilTheyAreMoved(t *testing.T) {
-	for version := governance.ControlsVersion; version <= governance.KeptLimitsVersion; version++ {
+	for version := governance.DualControl.Version(); version <= governance.KeptLimits.Version(); version++ {
 		w := newWorld(t, 12, 4)
 		under := *w.roster
 		under.ApplyVersion, w.roster = version, &under
@@ -69,17 +69,17 @@ func TestARevokedKeyKeepsItsLimitsUntilTheyAreMoved(t *testing.T) {
 			w.must(w.write("bank1", governance.RevokeKey(key)))
 		}
 		move := governance.ChangeControls("move", limit(last-1))
-		if version < governance.KeptLimitsVersion {
+		if version < governance.KeptLimits.Version() {
 			w.wantDenied(w.write("bank1", move), "apply-version", "version 5")
 		}
 		w.must(w.write("bank1", governance.ChangeControls("other", limit(last, "credit"))))
 		for number := uint32(1); number < last; number++ { // The two oldest have had to make room.
-			if key, _ := w.roster.Key("bank1", number); key.Limits.MayWrite("bill.note") != (version == governance.KeptLimitsVersion && number > 2) {
+			if key, _ := w.roster.Key("bank1", number); key.Limits.MayWrite("bill.note") != (version == governance.KeptLimits.Version() && number > 2) {
 				t.Errorf("under version %d, key %d has the limits %v", version, number, key.Limits)
 			}
 		}
 		w.wantDenied(w.write("bank1", governance.ChangeControls("more", limit(last-1, "all"))), "key-revoked", "is revoked")
-		if version == governance.KeptLimitsVersion {
+		if version == governance.KeptLimits.Version() {
 			w.must(w.write("bank1", move))
 		}
 		w.wantDenied(w.write("bank1", governance.ChangeControls("again", limit(last-1))), "key-revoked", "is revoked")

@@ -12,7 +12,7 @@ const RuleWeakerRule = "weaker-rule"
 
 // Needs returns what a proposal of an action needs.
 func (r *Roster) Needs(a Action) Threshold {
-	if r.ApplyVersion < 3 {
+	if !r.Has(StrictestRule) {
 		return r.needs(a, a.Kinds())
 	}
 	return r.needs(a, a.kindsAtStake())
@@ -64,7 +64,7 @@ func (r *Roster) CheckNeeds(a Action) error {
 // It also declines a proposal that would give up the protection without saying so.
 func (r *Roster) CheckProposed(tx rules.Txn, id string) error {
 	action := loadProposal(tx, id).Action
-	if err := r.guardProtection(action); err != nil || !slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Apply < 3 }) {
+	if err := r.guardProtection(action); err != nil || !slices.ContainsFunc(r.Codes, func(c Code) bool { return !StrictestRule.In(c.Apply) }) {
 		return err
 	}
 	return r.CheckNeeds(action)

@@ -11,9 +11,6 @@ import (
 // RuleUnprotected names the denial of a proposal that would give up the protection against a dishonest member, and does not say so.
 const RuleUnprotected = "gives-up-protection"
 
-// ProtectionInForceVersion is the first version of apply in which an unprotected target that waits does not excuse the next change of voters.
-const ProtectionInForceVersion = 5
-
 // BearsDishonestMember tells whether any two majorities of a set share voters of two different members. Majorities of an
 // even set share two voters, and those of an odd set only one. So it takes an even set in which no member owns two.
 func BearsDishonestMember(set entry.NodeSet) bool { return weakness(set) == "" }
@@ -40,7 +37,7 @@ func (r *Roster) Weakness(sets ...entry.NodeSet) string {
 		}
 	}
 	if !r.ProvesElections() {
-		return fmt.Sprintf("elections are proved only from version %d of apply, and version %d is in force", ElectionsVersion, r.ApplyVersion)
+		return fmt.Sprintf("elections are proved only from version %d of apply, and version %d is in force", ProvedElections.Version(), r.ApplyVersion)
 	}
 	return ""
 }
@@ -65,9 +62,9 @@ func (r *Roster) GivesUpProtection(a Action) bool {
 // deciding vote, so two proposals that are each harmless cannot give it up between them.
 func (r *Roster) checkProtection(change NodeChange, after *Roster, version int) error {
 	if change.Unprotected && !r.ProvesElections() {
-		return rules.NotNow("apply-version", "there is no protection to give up before version %d of apply, and version %d is in force", ElectionsVersion, r.ApplyVersion)
+		return rules.NotNow("apply-version", "there is no protection to give up before version %d of apply, and version %d is in force", ProvedElections.Version(), r.ApplyVersion)
 	}
-	if version < ProtectionInForceVersion && r.Weakness(r.Intended()) != "" {
+	if !ProtectionInForce.In(version) && r.Weakness(r.Intended()) != "" {
 		return nil
 	}
 	return r.checkKeepsProtection(change, after)
@@ -85,7 +82,7 @@ func (r *Roster) checkKeepsProtection(change NodeChange, after *Roster) error {
 
 // guardProtection is checkKeepsProtection for a leader, of an action that an earlier version of apply allows.
 func (r *Roster) guardProtection(a Action) error {
-	if a.Nodes.IsZero() || r.ApplyVersion >= ProtectionInForceVersion {
+	if a.Nodes.IsZero() || r.Has(ProtectionInForce) {
 		return nil
 	}
 	after, err := r.amend(a, r.decidingVersion(a))

@@ -11,9 +11,6 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// RecoveryVersion is the first version of apply that has recovery orders. An order puts it in force.
-const RecoveryVersion = 4
-
 // Recovery is the Details of an entry.Plan.
 type Recovery struct {
 	Nodes []Admission `json:"nodes"`           // the new voters; the order accepts their platform keys
@@ -50,7 +47,7 @@ func (r *Roster) planRecovery(base entry.Base, links []entry.Link, at entry.Time
 		}
 	}
 	d := r.draft()
-	d.ApplyVersion, d.Epoch = max(r.ApplyVersion, RecoveryVersion), r.Epoch+1 // Void votes may have closed any open proposal.
+	d.ApplyVersion, d.Epoch = max(r.ApplyVersion, RecoveryOrders.Version()), r.Epoch+1 // Void votes may have closed any open proposal.
 	d.Codes = slices.DeleteFunc(d.Codes, func(c Code) bool { return c.Apply < d.ApplyVersion })
 	d.Platforms, d.Nodes = recovery.platformsAfter(r.Platforms), retireAll(r.Nodes)
 	d.Current, d.ChangedAt = entry.NodeSet{Number: r.Current.Number + 1}, base.Size
@@ -106,7 +103,7 @@ func (r *Recovery) Directory(before *Directory) *Directory {
 	for _, a := range r.Nodes {
 		report := a.Report
 		d.Nodes = append(d.Nodes, Peer{Name: report.Node, Owner: report.Owner, Address: a.Address, Key: report.Key, TLSKey: report.TLSKey, Role: Voter})
-		if code := (Code{Version: report.Code, Apply: RecoveryVersion}); !slices.Contains(d.Codes, code) {
+		if code := (Code{Version: report.Code, Apply: RecoveryOrders.Version()}); !slices.Contains(d.Codes, code) {
 			d.Codes = append(d.Codes, code)
 		}
 	}

@@ -17,10 +17,6 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// MaxApplyVersion is the newest version of the rules that this release can run. It must stop at a
-// roster whose ApplyVersion is higher. No rule may read it, or two releases would disagree.
-const MaxApplyVersion = 5
-
 // The keys of this package's rows. Callers must not change them.
 var (
 	RosterKey      = []byte{rules.GovernancePrefix, 'r'}

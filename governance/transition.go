@@ -21,7 +21,7 @@ func (r *Roster) NextSets(ready func(joiner string) bool) []entry.NodeSet {
 	}
 	sets := []entry.NodeSet{*r.Target}
 	staying := slices.DeleteFunc(slices.Clone(r.Current.Voters), func(v entry.Voter) bool { return r.member(v.Owner).Left })
-	if r.ApplyVersion < 2 || len(staying) == len(r.Current.Voters) {
+	if !r.Has(SafeSteps) || len(staying) == len(r.Current.Voters) {
 		return sets
 	}
 	joined := slices.DeleteFunc(slices.Clone(r.Target.Voters), func(v entry.Voter) bool { return r.Current.Has(v.Name) || !ready(v.Name) })

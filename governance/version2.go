@@ -11,7 +11,7 @@ const RuleWouldHalt = "would-halt"
 
 // checkVersion refuses the parts of an action that the version in force does not know.
 func (r *Roster) checkVersion(a Action) error {
-	if r.ApplyVersion < 2 && len(a.Members.Succeed)+len(a.Lost) > 0 {
+	if !r.Has(Successors) && len(a.Members.Succeed) > 0 || !r.Has(AcceptedLosses) && len(a.Lost) > 0 {
 		return rules.NotNow("apply-version", "naming a successor or accepting a loss needs version 2 of apply, and version %d is in force", r.ApplyVersion)
 	}
 	return nil
@@ -52,7 +52,7 @@ func (r *Roster) settleTarget(tx rules.Txn, position uint64, p *Proposal) {
 		earlier := loadProposal(tx, id)
 		if earlier.Action.Nodes.undoneIn(r.Intended()) {
 			switch {
-			case r.ApplyVersion < 2:
+			case !r.Has(SafeSteps):
 				earlier.end(tx, Lapsed, position, "proposal "+p.ID()+overtaken)
 			case !r.keepsSomeOf(earlier.Action):
 				earlier.end(tx, Lapsed, position, "proposal "+p.ID()+" undid all of it before it began")

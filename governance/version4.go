@@ -7,11 +7,8 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// ElectionsVersion is the first version of apply in which each term begins with an election entry.
-const ElectionsVersion = 4
-
 // ProvesElections tells whether a leader that is elected on a log with this roster must show its votes.
-func (r *Roster) ProvesElections() bool { return r.ApplyVersion >= ElectionsVersion }
+func (r *Roster) ProvesElections() bool { return r.Has(ProvedElections) }
 
 // Voter finds a voter of the sets in force, of which there are two during a transition.
 func (r *Roster) Voter(name string) (entry.Voter, bool) {

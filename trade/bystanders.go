@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -53,7 +54,7 @@ func EachBystanderIn(row []byte, visit func(member string)) error {
 
 // noteBystander takes a member that has a part in a bill before the write changes it.
 func (s *step) noteBystander(member string) {
-	if member == "" || member == s.Member || s.roster.ApplyVersion < 3 {
+	if member == "" || member == s.Member || !s.roster.Has(governance.RecordedBystanders) {
 		return
 	}
 	named := false

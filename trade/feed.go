@@ -2,6 +2,7 @@ package trade
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -76,7 +77,7 @@ func EachConcerned(w entry.Write, get func(key []byte) ([]byte, error), visit fu
 func (s *step) concern(member string) { s.sketcher.Concern(s.roster.SetOf(member)) }
 
 func (s *step) concernMentioned() {
-	if s.roster.ApplyVersion < 3 { // Only a Witness can tell the bystanders.
+	if !s.roster.Has(governance.RecordedBystanders) { // Only a Witness can tell the bystanders.
 		s.sketcher.Concern(rules.Others)
 	} else if kind := KindOf(s.write.Op); kind == KindBill || kind == KindCredit {
 		s.event.eachMentioned(s.concern)

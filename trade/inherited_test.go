@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -20,19 +21,19 @@ func inheritedCredit(t *testing.T, version int, holder string) (*world, entry.Wr
 }
 
 func TestWhichBillsASuccessorMayPresent(t *testing.T) {
-	for version := 2; version <= trade.StrictControlsVersion; version++ {
+	for version := 2; version <= governance.StrictControls.Version(); version++ {
 		for _, holder := range []string{"bank3", "bank3:other", "bank4:acme"} {
 			w, draw := inheritedCredit(t, version, holder)
 			w.want(t, "refused not-holder", "bank3", draw)
 		}
 		want := saved
-		if version < trade.StrictControlsVersion {
+		if version < governance.StrictControls.Version() {
 			want = "not now apply-version"
 		}
 		w, draw := inheritedCredit(t, version, "bank3:acme")
 		w.want(t, want, "bank3", draw)
 	}
-	w, draw := inheritedCredit(t, trade.StrictControlsVersion, "bank4:acme")
+	w, draw := inheritedCredit(t, governance.StrictControls.Version(), "bank4:acme")
 	w.want(t, "not now not-successor", "bank4", draw)
 }
 
@@ -42,7 +43,7 @@ func TestAFormerSuccessorIsToldWhatBecomesOfItsBill(t *testing.T) {
 		"bank1":      {saved, "bank1", trade.Honour(creditID, "h", "1", locked)},
 		"bank3:acme": {saved, "bank4", inNameOf("bank2", trade.Withdraw(creditID, "w", "1", locked))},
 	} {
-		w, draw := inheritedCredit(t, trade.StrictControlsVersion, "bank3:acme")
+		w, draw := inheritedCredit(t, governance.StrictControls.Version(), "bank3:acme")
 		w.want(t, saved, "bank3", draw)
 		w.succeed("bank2", "bank4")
 		position := w.position

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -35,7 +36,7 @@ func TestASuccessorsRepeatIsNotSavedAgain(t *testing.T) {
 	draw := func(credit, ref, number string) entry.Write {
 		return trade.Present(credit, ref, trade.Presentation{Drawing: number, Share: 1})
 	}
-	for version := 2; version <= trade.StrictControlsVersion; version++ {
+	for version := 2; version <= governance.StrictControls.Version(); version++ {
 		w := newWorld()
 		w.setVersion(version)
 		for _, id := range []string{"bank1/S", "bank1/T"} {
@@ -73,7 +74,7 @@ func TestASuccessorsRepeatInItsOwnNameIsNotSavedAgain(t *testing.T) {
 		},
 		"put": func(ref, _ string) entry.Write { return trade.AppendRecord("box", ref, nil, true) },
 	} {
-		for version := 2; version <= trade.StrictControlsVersion; version++ {
+		for version := 2; version <= governance.StrictControls.Version(); version++ {
 			w := newWorld()
 			w.setVersion(version)
 			w.want(t, saved, "bank1", trade.IssueCredit("bank1/S", trade.CreditParties{Beneficiary: party("bank2"), Nominated: "bank3"}, lasting))

@@ -26,7 +26,7 @@ type WriteAt func(position uint64) (member string, w entry.Write, err error)
 // Version1CouldHarm tells whether CheckVersion1Faults has anything to check.
 func Version1CouldHarm(roster *governance.Roster, w entry.Write) bool {
 	if w.Op == OpSurrender {
-		return roster.ApplyVersion < 2
+		return !roster.Has(governance.StrictTrade)
 	}
 	return w.Op == OpPresent || w.Op == OpHonour || w.Op == OpRefuse || w.Op == OpIssueBill && w.Version > 0
 }

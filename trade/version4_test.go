@@ -22,7 +22,7 @@ func (w *world) lead(member string, write entry.Write) error {
 // The laws are stated by what a write does to the rows, and not by its name. Version 5 keeps them by itself,
 // and version 4 with its leader's objections.
 func TestLawsOfDualControl(t *testing.T) {
-	for version, save := range map[int]func(*world, string, entry.Write) error{4: (*world).lead, trade.StrictControlsVersion: (*world).apply} {
+	for version, save := range map[int]func(*world, string, entry.Write) error{4: (*world).lead, governance.StrictControls.Version(): (*world).apply} {
 		approvals := map[entry.Op]int{}
 		for seed := range uint64(10) {
 			d := newDesk(seed, version)
@@ -88,7 +88,7 @@ func TestWhoApprovesTheTitleAndTheGoods(t *testing.T) {
 		{[]string{"bill.transfer", "bill.surrender"}, "bill.transfer", "not now not-permitted"},
 	} {
 		w := controlled(t, c.demanded...)
-		w.setVersion(trade.StrictControlsVersion)
+		w.setVersion(governance.StrictControls.Version())
 		w.editKey(checker, func(k *governance.Key) { k.Limits = &governance.Limits{Approves: governance.Events{c.approves}} })
 		w.signs(t, clerk, "not now needs-approval", surrender)
 		w.signs(t, clerk, "saved", filed(surrender, 0))
@@ -102,7 +102,7 @@ func TestPresentationFiledUnderVersion4IsApprovedUnderVersion5(t *testing.T) {
 	present := trade.Present("bank2/L", "p", trade.Presentation{Drawing: "1", Share: 1, Bills: []trade.BillVersion{{ID: controlledBill, Version: 1}}})
 	w.signs(t, anyKey, "saved", filed(present, 0))
 	w.signs(t, checker, "not now apply-version", approved(present, anyKey, checker, 1))
-	w.setVersion(trade.StrictControlsVersion)
+	w.setVersion(governance.StrictControls.Version())
 	w.signs(t, checker, "saved", approved(present, anyKey, checker, 1))
 }
 
@@ -124,11 +124,11 @@ func TestACancelledCallStaysSoOnceItsBillHasChanged(t *testing.T) {
 		w.signs(t, anyKey, "saved", filed(first, 0))
 		w.signs(t, anyKey, "saved", trade.CancelInstruction(trade.InstructionID("bank1", first.Body()), 1))
 		w.signs(t, anyKey, "saved", trade.Transfer(controlledBill, 1, party("bank1")))
-		w.setVersion(trade.StrictControlsVersion)
+		w.setVersion(governance.StrictControls.Version())
 		return w
 	}
 	for _, call := range []func(*world, string) entry.Write{present, certify} {
-		w := cancelledUnder(trade.StrictControlsVersion, call)
+		w := cancelledUnder(governance.StrictControls.Version(), call)
 		w.signs(t, anyKey, "not now needs-approval", call(w, "p"))
 		w.signs(t, anyKey, "saved", call(w, "new"))
 	}

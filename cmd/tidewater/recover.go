@@ -92,7 +92,7 @@ func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recov
 func (s *recoverySummary) write(w io.Writer) {
 	steps := []string{
 		fmt.Sprintf("keep the first %d entries, of which a certificate covers %d, and make any later ones void", s.Base, s.Certified),
-		fmt.Sprintf("go on at ledger time %v, under version %d of apply or a later one, and lapse every open proposal", s.Time, governance.RecoveryVersion),
+		fmt.Sprintf("go on at ledger time %v, under version %d of apply or a later one, and lapse every open proposal", s.Time, governance.RecoveryOrders.Version()),
 	}
 	for _, set := range s.Ends {
 		steps = append(steps, fmt.Sprintf("end node set %d for good: %s", set.Number, strings.Join(governance.Names(set), ", ")))

@@ -164,7 +164,7 @@ func (c *Consortium) Propose(member string, action governance.Action) (Step, mer
 // Prove returns the writes of those proofs of an action's cards that roster r calls for.
 func (c *Consortium) Prove(r *governance.Roster, action governance.Action) (steps []Step) {
 	for _, card := range action.Cards() {
-		if r.ApplyVersion >= 3 && card.HasProof() {
+		if r.Has(governance.ProvedCards) && card.HasProof() {
 			c.refs++
 			steps = append(steps, Step{r.Electorate()[0].Name, governance.ProveCard(fmt.Sprint("proof-", c.refs), card)})
 		}

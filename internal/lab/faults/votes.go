@@ -100,7 +100,7 @@ func (l *local) changeMembers() {
 		l.guest = fmt.Sprint("guest", time.Now().UnixMilli())
 		card, err := l.AddMember(l.guest, governance.Insurer)
 		l.must(err)
-		if roster := l.roster(); roster.ApplyVersion >= 3 {
+		if roster := l.roster(); roster.Has(governance.ProvedCards) {
 			l.Write(l.load.Client(l.Genesis.Charter.Members[0].Name), governance.ProveCard("faults/"+l.guest, card), record.Write{})
 		}
 		l.pass(governance.Action{Members: governance.MemberChange{Admit: []governance.Card{card}}})

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/trade"
 )
@@ -159,7 +160,7 @@ func (d *desk) fileAndApprove(clerk, checker door, reader *client.Client, w wish
 
 func TestACancelledCallStaysCancelled(t *testing.T) {
 	for name, open := range allDoors {
-		for _, version := range []int{4, trade.StrictControlsVersion} {
+		for _, version := range []int{4, governance.StrictControls.Version()} {
 			t.Run(fmt.Sprint(name, " under version ", version), func(t *testing.T) {
 				t.Parallel()
 				d := newDeskOn(t, localnet.Options{Nodes: 3, Apply: version})

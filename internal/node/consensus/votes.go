@@ -16,7 +16,7 @@ func (c *Core) Greeted(name string, release governance.Release) {
 // lacksMarks tells whether a peer has said that its release is from before proved elections. It cannot decode the kinds of
 // message from KindPrefix on, or one that is Proved.
 func (l *link) lacksMarks() bool {
-	return l.release.Supports > 0 && l.release.Supports < governance.ElectionsVersion
+	return l.release.Supports > 0 && l.release.Supports < governance.ProvedElections.Version()
 }
 
 func (c *Core) releaseOf(name string) governance.Release {

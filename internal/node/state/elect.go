@@ -81,7 +81,7 @@ func (m *Machine) applyElection(u *Unit, tree Tree) (merkle.Hash, error) {
 func (m *Machine) checkElection(e *entry.Election, root *entry.Root, tree Tree) error {
 	switch roster := m.tip.roster; {
 	case !roster.ProvesElections():
-		return fmt.Errorf("it needs version %d of apply, and version %d is in force", governance.ElectionsVersion, roster.ApplyVersion)
+		return fmt.Errorf("it needs version %d of apply, and version %d is in force", governance.ProvedElections.Version(), roster.ApplyVersion)
 	case e.Term <= m.tip.term:
 		return fmt.Errorf("an election of term %d cannot follow term %d", e.Term, m.tip.term)
 	case e.Term != root.Term || e.Candidate != root.Leader:

@@ -45,7 +45,7 @@ type Recaller struct {
 	memory recollection
 }
 
-func (m *Machine) beganUnderVersion1() bool { return m.genesis.Roster().ApplyVersion == 1 }
+func (m *Machine) beganUnderVersion1() bool { return !m.genesis.Roster().Has(governance.StrictTrade) }
 
 // Recall finds the payments of version 1 for the bills that prepared requests present or pay for. It takes a turn of
 // its own by a clock, and returns the work of that. A write that it has not reached will be cut short.
@@ -89,7 +89,7 @@ func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool
 				return false
 			}
 		}
-		if view.Roster().ApplyVersion > 1 {
+		if view.Roster().Has(governance.StrictTrade) {
 			found.end = math.MaxUint64
 		}
 		if r.recalled == nil {

@@ -60,7 +60,7 @@ func firstRisePast(view View, version int) (uint64, error) {
 // Witness returns one for the entries that a view includes, or nil if the ledger has none from before version 3 of apply.
 // Any goroutine may call it.
 func (m *Machine) Witness(view View, entries Entries) *trade.Witness {
-	if m.genesis.Charter.ApplyVersion >= 3 || view.Roster() == nil {
+	if m.genesis.Roster().Has(governance.RecordedBystanders) || view.Roster() == nil {
 		return nil
 	}
 	return &trade.Witness{

@@ -22,7 +22,7 @@ const notSwitched = math.MaxUint64
 
 // switchAtGenesis returns the position of the switch as a ledger is founded.
 func switchAtGenesis(genesis *governance.Genesis) uint64 {
-	if genesis.Charter.ApplyVersion < governance.ElectionsVersion {
+	if !genesis.Roster().Has(governance.RowSums) {
 		return notSwitched
 	}
 	return 0

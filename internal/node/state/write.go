@@ -101,7 +101,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		// The roster forgets only revoked keys. Before version 3 of apply, such a key passed for a writer key in the
 		// rest of its request, and entries of that kind must still replay.
 		if *key, listed = roster.Key(s.member, s.key); !listed {
-			key.Revoked = decline != nil || roster.ApplyVersion >= 3
+			key.Revoked = decline != nil || roster.Has(governance.PromptRevocation)
 		}
 	}
 	m.tip.roster = roster

@@ -41,7 +41,7 @@ func (o *Office) succeed(ctx context.Context) error {
 		defer c.Close()
 		readers = append(readers, c)
 	}
-	if roster.ApplyVersion >= 3 {
+	if roster.Has(governance.ProvedCards) {
 		o.Write(o.clients[successor], governance.ProveCard(o.prefix+"/card", card), record.Write{})
 	}
 	if err := o.pass(ctx, "admit", governance.MemberChange{Admit: []governance.Card{card}}); err != nil {
