@@ -1,13 +1,10 @@
 package trade_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"testing"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -119,23 +116,4 @@ func (d *desk) newEvent() attempt {
 		who = "bank2"
 	}
 	return attempt{who, e.Write()}
-}
-
-// This is TestReleasedVersionsOfTheRulesAreFrozen for all that version 4 has added. The digest covers which writes are saved,
-// and the rows that they leave, as commit ca586779 gave them. Take a new one only from a checkout of that commit.
-func TestVersion4OfTheRulesIsFrozen(t *testing.T) {
-	effort.Medium(t)
-	const want = "9091af3ff2d54d4e470ee8192a987d4e"
-	digest := sha256.New()
-	for seed := range uint64(20) {
-		d := newDesk(seed, 4)
-		for range 5000 {
-			if a := d.next(); d.apply(a.who, a.write) == nil {
-				fmt.Fprintf(digest, "%d %x\n", d.time, d.changes)
-			}
-		}
-	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)[:16]); got != want {
-		t.Errorf("version 4 gives %s, and once gave %s", got, want)
-	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // commits are those of the past releases.
-var commits = map[string]string{"0.1.0": "89f8e56", "0.2.0": "ed60c38", "0.3.0": "37537ab", "0.4.0": "ca586779"}
+var commits = map[string]string{"0.1.0": "89f8e56", "0.2.0": "ed60c38", "0.3.0": "37537ab", "0.4.0": "ca586779", "0.5.0": "01f8fcb3"}
 
 var (
 	builds   sync.Map // of release to func() error

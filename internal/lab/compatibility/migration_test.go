@@ -88,7 +88,7 @@ func TestANodeThatJoinedUnder010HasTheOthersRows(t *testing.T) {
 // Each stored network has accepted the release after its own, which this build passes for.
 func TestANetworkThatWasKilledUnderLoadStartsOnItsOwnStores(t *testing.T) {
 	effort.Long(t)
-	for release, next := range map[string]string{"0.1.0": "0.2.0", "0.2.0": "0.3.0", "0.3.0": "0.4.0", "0.4.0": "0.5.0"} {
+	for release, next := range map[string]string{"0.1.0": "0.2.0", "0.2.0": "0.3.0", "0.3.0": "0.4.0", "0.4.0": "0.5.0", "0.5.0": "0.6.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			if next == version.Code {

@@ -3,17 +3,20 @@ package compatibility
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
@@ -37,8 +40,10 @@ func (s stored) path(name string) string { return filepath.Join(s.dir, name) }
 func TestEveryStoredLedgerOpensWhole(t *testing.T) {
 	effort.Medium(t)
 	paths := must(filepath.Glob("testdata/*.tar.gz"))
-	if len(paths) == 0 {
-		t.Fatal("testdata has no stored ledger")
+	for version := 1; version <= governancetest.NewestFrozenVersion; version++ {
+		if path := fmt.Sprintf("testdata/0.%d.0.tar.gz", version); !slices.Contains(paths, path) {
+			t.Errorf("version %d of apply has no stored ledger, %s", version, path)
+		}
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {

@@ -13,10 +13,17 @@ import (
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
 
-func TestWhatWaitedInARecoveredNetworkOf040IsFinishedUnderTheNewestRules(t *testing.T) {
+func TestWhatWaitedInARecoveredNetworkIsFinishedUnderTheNewestRules(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	n := revive(t, "testdata/networks/0.4.0-recovered.tar.gz", "0.4.0")
+	for _, release := range []string{"0.4.0", "0.5.0"} {
+		t.Run(release, func(t *testing.T) { finishWhatWaited(t, release) })
+	}
+}
+
+func finishWhatWaited(t *testing.T, release string) {
+	t.Parallel()
+	n := revive(t, "testdata/networks/"+release+"-recovered.tar.gz", release)
 	const auditor = " --as net/auditors/auditor1"
 	n.run("audit export" + auditor)
 	n.run("verify receipts" + auditor)

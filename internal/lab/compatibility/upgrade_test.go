@@ -34,6 +34,8 @@ func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0
 
 func TestANetworkOf040IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.4.0") }
 
+func TestANetworkOf050IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.5.0") }
+
 // upgradeUnderLoad takes the nodes from a real release to this build one at a time, and the members then raise the rules. All the while
 // that release's load generator writes, and checks each answer against its model, and so do clients on this build's SDK.
 func upgradeUnderLoad(t *testing.T, release string) {

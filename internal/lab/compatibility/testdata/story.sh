@@ -52,6 +52,52 @@ tidewater credit present bank2/SOLD --as $M/shipper2 --percent 100
 tidewater credit honour bank2/SOLD --as $M/bank1
 tidewater credit dispute bank2/SOLD --as $M/bank2 --receipt $R/dispute.json
 tidewater credit reimburse bank2/SOLD --as $M/bank2 --receipt $R/reimburse.json
+
+# The events that the trades above have left out.
+O=shipper1/OFFERED K=bank1/CHANGED
+seen() { tidewater "$1" show "$2" --as $M/bank1 --json | jq .version; }
+tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number OFFERED --holder bank1 --blank
+tidewater bill offer $O --to bank2 --as $M/bank1
+tidewater bill decline $O --as $M/bank2
+tidewater bill offer $O --to bank2 --as $M/bank1
+tidewater bill retract $O --as $M/bank1
+tidewater bill offer $O --to bank2 --against-payment --as $M/bank1
+tidewater bill take $O --as $M/bank2 --version "$(seen bill $O)"
+tidewater bill unwind $O --as $M/bank1
+tidewater bill unwind $O --as $M/bank2
+tidewater bill offer $O --to bank2 --against-payment --as $M/bank1
+tidewater bill take $O --as $M/bank2 --version "$(seen bill $O)"
+tidewater bill paid $O --as $M/bank1 --receipt $R/paid.json
+tidewater bill surrender $O --as $M/bank2
+tidewater bill reject $O --as $M/shipper1
+echo terms >terms.txt
+echo new terms >amended.txt
+tidewater credit issue --as $M/bank1 --file terms.txt --number CHANGED --beneficiary shipper2 --advising bank2 --confirming bank3 --expiry 2099-04-30
+tidewater credit advise $K --as $M/bank2
+tidewater credit confirm $K --as $M/bank3
+tidewater credit amend $K --as $M/bank1 --file amended.txt --expiry 2099-05-31 --percent 100
+tidewater credit reject $K --as $M/shipper2 --version 4
+tidewater credit note $K --as $M/bank2 --file samples/cover.txt
+tidewater credit present $K --as $M/shipper2 --percent 10
+tidewater credit withdraw $K --as $M/shipper2
+tidewater credit cancel $K --as $M/bank1
+for member in shipper2 bank3; do
+	tidewater credit accept $K --as $M/$member --version "$(seen credit $K)"
+done
+tidewater credit issue --as $M/bank1 --file terms.txt --number BRIEF --beneficiary shipper2 --expiry "$(date -u -d '3 seconds' +%FT%TZ)"
+sleep 4
+tidewater credit close bank1/BRIEF --as $M/bank1
+
+# Under dual control one instruction is cancelled, and another approved.
+tidewater member key add checker/ --as $M/bank2
+tidewater member controls --needs-approval bill.transfer --as $M/bank2
+file() { tidewater bill transfer $O --to "$1" --as $M/bank2 --json | jq -r .instruction || true; }
+tidewater instruction cancel "$(file bank1)" --as $M/bank2
+tidewater instruction approve "$(file bank3:customer-9)" --as checker/ --receipt $R/approved.json
+tidewater member controls --needs-approval none --as $M/bank2
+tidewater bill surrender $O --for paper --as $M/bank3
+tidewater bill accept $O --as $M/shipper1 --receipt $R/paper.json
+
 tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number LAST --holder bank2 --blank
 tidewater bill surrender shipper1/LAST --as $M/bank2
 pass member --remove shipper1 --successor shipper1=shipper2

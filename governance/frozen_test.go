@@ -17,22 +17,27 @@ import (
 // released makes a charter as code version 0.1.0 did.
 func released(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 0, 1 }
 
-// The hash is the one that code version 0.1.0 gives. If it differs, ledgers of that release no longer replay.
-func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
-	effort.Medium(t)
-	wantRows(t, released, 1, "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec")
+// Each digest comes from the release that brought its version. If one differs, ledgers of that release no longer replay.
+var frozenDigests = map[int]string{
+	1: "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec",
+	2: "3ba67f0687fe28247cef532aed27eb6d9f23a6581d73d0613bb6419620e734e5",
+	3: "0a4953a33c1bf475256ad731899f09b841e7acbb15de34d9c87eb0229b62c82e",
+	4: "e1e8fcbf294f64134402e742b28283adc90ffbba2d6e724c62bc95c0ac079dda",
+	5: "30c79850707a9a90176a8a5c97f63176e3f8e235d87ac08d1fd653712f9daa8f",
 }
 
-// Likewise for code version 0.2.0.
-func TestVersion2WritesTheRowsThatItAlwaysDid(t *testing.T) {
+func TestReleasedVersionsOfGovernanceAreFrozen(t *testing.T) {
 	effort.Medium(t)
-	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 2, 2 }, 2, "3ba67f0687fe28247cef532aed27eb6d9f23a6581d73d0613bb6419620e734e5")
-}
-
-// Likewise for code version 0.4.0.
-func TestVersion4WritesTheRowsThatItAlwaysDid(t *testing.T) {
-	effort.Medium(t)
-	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 4, 4 }, 4, "e1e8fcbf294f64134402e742b28283adc90ffbba2d6e724c62bc95c0ac079dda")
+	for version := 1; version <= governancetest.NewestFrozenVersion; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			charter := func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = version, version }
+			if version == 1 {
+				charter = released
+			}
+			wantRows(t, charter, version, frozenDigests[version])
+		})
+	}
 }
 
 func wantRows(t *testing.T, charter func(*governance.Charter), apply int, want string) {
