@@ -179,7 +179,7 @@ func (r *run) step() {
 		trade.LeaversKeys(r.world.roster, who, &write, func(_ string, key []byte) { prefetched = append(prefetched, string(key)) })
 	}
 	reads := r.world.reads
-	if r.world.roster.Has(governance.StrictControls) { // Each write then also looks for its filing, which Keys leaves to its caller.
+	if r.world.roster.Has(governance.DualControl) { // Each write then also looks for its filing, which Keys leaves to its caller.
 		reads = reads[:min(len(reads), len(prefetched))]
 	}
 	if !slices.Equal(prefetched, reads) {
