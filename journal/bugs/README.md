@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, and what was tried. It describes the code of its time, so a later
 [decision](../README.md) may have removed the very mechanism that it mends. A title ends with a note in brackets unless the bug was simply fixed.
-The bugs that are open today are the [known issues](../../README.md#known-issues).
+The bugs that are open today are the [known issues](../../docs/known-issues.md).
 
 ## Consensus
 

@@ -18,7 +18,7 @@ The question was whether a user who ignores the warning gets a wrong result, a l
 | A stale read and "not now" are not checked by a second node. | Stays. The first is asked for by name, and the second promises nothing. |
 | Do not rotate a feed's file with `copytruncate`. | Stays. The feed notices, and gives those events again. |
 | In another browser, a form that is filled in anew makes a new write. | Stays. Two presentations may be meant, and a bill can back only one. |
-| Never copy a node's keys or counter. Never vouch falsely. | Stay. They take an operator's own act, and are [known issues](../../README.md#known-issues) for odd sets. |
+| Never copy a node's keys or counter. Never vouch falsely. | Stay. They take an operator's own act, and are [known issues](../../docs/known-issues.md) for odd sets. |
 | Without an anchor or an order, a verifier can be misled. | Stay, as known issues. `verify` says when it had no anchor. |
 | The metrics' address has no access control. `http` to a bucket and `--behind-proxy` are in the clear. | Stay. None is a default. |
 | A node cannot tell whether two access keys belong to one account. | Stays. No answer of S3 shows that. |

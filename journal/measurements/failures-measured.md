@@ -47,7 +47,7 @@ Sending to the standby node before it knows a leader might save the third part. 
 
 ## The fault suite's waits past 2 s
 
-These are the runs behind the [known issues](../../README.md#known-issues). The figures for outages at 25,000/s are of 0.2.0. There each voter had a machine of 8 cores, in three regions, and all clients shared one in the farthest.
+These are the runs behind the [known issues](../../docs/known-issues.md). The figures for outages at 25,000/s are of 0.2.0. There each voter had a machine of 8 cores, in three regions, and all clients shared one in the farthest.
 
 | cause | what happens |
 |---|---|

@@ -9,9 +9,7 @@ import (
 )
 
 func TestEachKnownIssueHasItsTestAndItsLine(t *testing.T) {
-	_, section, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := captures("(?m)^- .*\\(`([^`]+)`\\)\\.$", section)
+	listed := captures("(?m)^- .*\\(`([^`]+)`\\)\\.$", readFile(t, "docs/known-issues.md"))
 
 	var tested []string
 	for _, file := range filesUnder(t, ".", "_test.go") {
@@ -30,7 +28,7 @@ func TestEachKnownIssueHasItsTestAndItsLine(t *testing.T) {
 	}
 	for _, name := range tested {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, but no line of the README's known issues ends in (`%[1]s`).", name)
+			t.Errorf("%s is expected to fail, but no line of docs/known-issues.md ends in (`%[1]s`).", name)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package known holds the tests of open bugs, which are expected to fail. Each has a line in the README's known issues.
+// Package known holds the tests of open bugs, which are expected to fail. Each has a line in docs/known-issues.md.
 //
 // A bug that Go can show quickly has a test that calls Bug, beside the code that has the bug. One that takes
 // Python, root or minutes has a script in testdata/NAME/run, which moves to testdata/fixed/NAME/run with its fix.
@@ -35,7 +35,7 @@ func Bug(t testing.TB, name string, show func() error) {
 	t.Helper()
 	switch err := show(); {
 	case err == nil:
-		t.Logf("known issue %s did not show: if it is fixed, make this a plain test, and take its line out of the README", name)
+		t.Logf("known issue %s did not show: if it is fixed, make this a plain test, and take its line out of docs/known-issues.md", name)
 	case isSymptom(err):
 		t.Logf("known issue %s failed as expected: %v", name, err)
 	default:
