@@ -13,7 +13,7 @@ func TestEachKnownIssueHasItsTestAndItsLine(t *testing.T) {
 
 	var tested []string
 	for _, file := range filesUnder(t, ".", "_test.go") {
-		tested = append(tested, captures(`known\.Bug\(\w+, "([^"]+)"`, readFile(t, file))...)
+		tested = append(tested, captures(`(?:known\.Bug\(\w+,|\{issue:) "([^"]+)"`, readFile(t, file))...)
 	}
 	for _, script := range filesUnder(t, "internal/lab/known/testdata", "/run") {
 		if !strings.Contains(script, "/fixed/") {

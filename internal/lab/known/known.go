@@ -36,15 +36,15 @@ func Bug(t testing.TB, name string, show func() error) {
 	switch err := show(); {
 	case err == nil:
 		t.Logf("known issue %s did not show: if it is fixed, make this a plain test, and take its line out of docs/known-issues.md", name)
-	case isSymptom(err):
+	case IsSymptom(err):
 		t.Logf("known issue %s failed as expected: %v", name, err)
 	default:
 		t.Errorf("this is not the known issue %s: %v", name, err)
 	}
 }
 
-// isSymptom does not look into joined errors, where a symptom could hide another.
-func isSymptom(err error) bool {
+// IsSymptom tells whether Bug would excuse an error. It does not look into joined errors, where a symptom could hide another.
+func IsSymptom(err error) bool {
 	_, is := err.(symptom) //nolint:errorlint // see above
-	return is || err != nil && isSymptom(errors.Unwrap(err))
+	return is || err != nil && IsSymptom(errors.Unwrap(err))
 }

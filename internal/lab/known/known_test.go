@@ -41,35 +41,26 @@ func TestOnlyItsOwnSymptomExcusesAScript(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the scripts need Linux")
 	}
-	report := func(promises string) string {
-		return `only_lateness({"violations": dict.fromkeys("` + promises + `".split(), {"count": 2, "examples": ["0:00: a narrow pipe cost an election", "planted"]}), "faults": {"kill": 1}}); verdict(False, "late")`
-	}
 	for name, c := range map[string]struct {
 		folder, script string
 		passes         bool
 	}{
-		"the symptom":         {"open", `verdict(False, "late")`, true},
-		"no symptom":          {"open", `verdict(True, "in time")`, true},
-		"late writes":         {"open", report("two-seconds"), true},
-		"a loss":              {"open", report("two-seconds saved-survives"), false},
-		"a fork":              {"open", report("two-seconds roots-consistent"), false},
-		"a wrong refusal":     {"open", report("valid-writes-saved"), false},
-		"a node that ends":    {"open", report("recovers"), false},
-		"a node that panics":  {"open", `log = TMP / "net/nodes/n1/log"; log.parent.mkdir(parents=True); log.write_text("panic: planted"); verdict(False, "late")`, false},
-		"a run with no fault": {"open", `only_lateness({"violations": {}, "faults": {}}); verdict(True, "in time")`, false},
-		"a hang":              {"open", `time.sleep(600)`, false},
-		"no set-up":           {"open", `need(False, "planted")`, false},
-		"an exception":        {"open", `1 / 0`, false},
-		"a slip in the code":  {"open", `verdict(`, false},
-		"no verdict":          {"open", `pass`, false},
-		"a fix that holds":    {"fixed/bug", `verdict(True, "in time")`, true},
-		"a bug that is back":  {"fixed/bug", `verdict(False, "late")`, false},
+		"the symptom":        {"open", `verdict(False, "late")`, true},
+		"no symptom":         {"open", `verdict(True, "in time")`, true},
+		"a node that panics": {"open", `log = TMP / "net/nodes/n1/log"; log.parent.mkdir(parents=True); log.write_text("panic: planted"); verdict(False, "late")`, false},
+		"a hang":             {"open", `time.sleep(600)`, false},
+		"no set-up":          {"open", `need(False, "planted")`, false},
+		"an exception":       {"open", `1 / 0`, false},
+		"a slip in the code": {"open", `verdict(`, false},
+		"no verdict":         {"open", `pass`, false},
+		"a fix that holds":   {"fixed/bug", `verdict(True, "in time")`, true},
+		"a bug that is back": {"fixed/bug", `verdict(False, "late")`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			root := t.TempDir()
 			data := filepath.Join(root, "internal/lab/known/testdata")
-			text := fmt.Sprintf("#!/usr/bin/env python3\nimport sys\nsys.path.insert(0, %q)\nfrom suite import *\nfrom tw import *\n%s\n", data+"/lib", c.script)
+			text := fmt.Sprintf("#!/usr/bin/env python3\nimport sys\nsys.path.insert(0, %q)\nimport time\nfrom tw import *\n%s\n", data+"/lib", c.script)
 			if err := errors.Join(
 				os.CopyFS(root+"/scripts", os.DirFS("../../../scripts")), os.CopyFS(data+"/lib", os.DirFS("testdata/lib")),
 				os.MkdirAll(filepath.Join(data, c.folder), 0o700), os.WriteFile(filepath.Join(data, c.folder, "run"), []byte(text), 0o700),
