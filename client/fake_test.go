@@ -355,7 +355,7 @@ func (f *fakes) page(call *fakeCall) *protocol.EventsReply {
 
 // save is what an honest leader does with a request.
 func (f *fakes) save(request *entry.Request) (*protocol.WriteReply, *entry.Certificate) {
-	message := entry.AppendRequestMessage(nil, f.Genesis.ID(), request.Member, request.Key, request.Expiry, merkle.RootOf(request.BodyHashes()))
+	message := request.AppendMessage(nil, f.Genesis.ID())
 	if !sig.Verify(f.Member(request.Member).Writer.Public(), message, request.Signature) {
 		f.t.Error("a request is wrongly signed")
 	}

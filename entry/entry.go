@@ -1,7 +1,7 @@
 // Package entry defines what the ledger stores and what is signed. docs/formats.md specifies
 // the same bytes for other languages.
 //
-// Every entry begins with its kind and its format version. Version 1 means SHA-256 and Ed25519.
+// Every entry begins with its kind and its format version. Versions 1 and 2 mean SHA-256 and Ed25519.
 // Each value has exactly one encoding, and parsers refuse any other.
 //
 // Parsed values share memory with the bytes that they came from.
@@ -21,6 +21,9 @@ const MaxSize = 65535
 
 // Format is the version of every format in this package.
 const Format = 1
+
+// FormatWithExtras takes its place in a write entry whose seal has Extras.
+const FormatWithExtras = 2
 
 // Kind is an entry's first byte.
 type Kind byte
@@ -64,7 +67,7 @@ func open(entry []byte, want Kind) Reader {
 		r.Failf("the entry has %d bytes; the limit is %d", len(entry), MaxSize)
 	case kind != want:
 		r.Failf("not a %v entry, but %v", want, kind)
-	case format != Format:
+	case format != Format && (kind != KindWrite || format != FormatWithExtras):
 		r.Failf("format version %d is unknown to this release", format)
 	}
 	return r

@@ -16,6 +16,13 @@ func FuzzFormats(f *testing.F) {
 	f.Add(body)
 	f.Add(append(sealed.Append(nil), body...))
 	f.Add((&entry.Request{Member: "bank1", Key: 1, Expiry: 9, Bodies: [][]byte{body, nil}}).Append(nil))
+	serial := entry.Serial{Client: entry.ClientID{7}, Number: 300}
+	for _, extras := range []entry.Extras{{Clock: 4}, {Serial: serial}, {Serial: serial, GuardUntil: 70}, {Clock: 12, Serial: serial, GuardUntil: 8}} {
+		q := entry.Request{Member: "bank1", Key: 1, Expiry: 9, Bodies: [][]byte{body}, Extras: extras}
+		header := q.Header(5, nil)
+		f.Add(q.Append(nil))
+		f.Add(append(header.Append(nil), body...))
+	}
 	f.Add((&entry.Root{Term: 1, Leader: "n1", Nonces: []entry.Nonce{{1}}}).Entry())
 	f.Add(entry.Genesis([]byte("{}")))
 	f.Add(entry.Transition(set))

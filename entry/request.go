@@ -24,13 +24,18 @@ type Request struct {
 	Expiry    Time   // the last ledger time at which the writes may be saved
 	Signature sig.Signature
 	Bodies    [][]byte
+	Extras
 }
 
 // AppendRequestMessage appends what a member signs. writes is the Merkle root of the bodies.
-func AppendRequestMessage(b []byte, id ID, member string, key uint32, expiry Time, writes merkle.Hash) []byte {
-	b = append(append(b, "tidewater request v1\n"...), id[:]...)
+func AppendRequestMessage(b []byte, id ID, member string, key uint32, expiry Time, extras Extras, writes merkle.Hash) []byte {
+	purpose := "tidewater request v1\n"
+	if extras = extras.Signed(); extras.HasExtras() {
+		purpose = "tidewater request v2\n"
+	}
+	b = append(append(b, purpose...), id[:]...)
 	b = AppendTime(AppendUint(AppendBytes(b, member), uint64(key)), expiry)
-	return append(b, writes[:]...)
+	return append(extras.append(b, expiry), writes[:]...)
 }
 
 // BodyHashes returns the leaf hash of each body.
@@ -61,7 +66,7 @@ func (q *Request) AppendMessage(b []byte, id ID) []byte {
 	} else {
 		writes = merkle.RootOf(q.BodyHashes())
 	}
-	return AppendRequestMessage(b, id, q.Member, q.Key, q.Expiry, writes)
+	return AppendRequestMessage(b, id, q.Member, q.Key, q.Expiry, q.Extras, writes)
 }
 
 // Append appends the request as it travels to a node.
@@ -71,7 +76,7 @@ func (q *Request) Append(b []byte) []byte {
 	for _, body := range q.Bodies {
 		b = AppendBytes(b, body)
 	}
-	return b
+	return q.append(b, q.Expiry)
 }
 
 // ParseRequest parses a request and checks its sizes. It does not look inside the bodies, so one
@@ -105,11 +110,14 @@ func (q *Request) Parse(b []byte) error {
 	if total > MaxRequestSize {
 		r.Failf("its writes have %d bytes; the limit is %d", total, MaxRequestSize)
 	}
+	if q.Extras = (Extras{}); r.Len() > 0 {
+		q.Extras = r.extras(q.Expiry)
+	}
 	return r.Finish("request")
 }
 
 // Header returns that of the first entry which the request makes at a ledger time, if the given writes make none.
 func (q *Request) Header(date Time, omitted []Omitted) Header {
-	seal := Seal{Entries: len(q.Bodies) - len(omitted), Key: q.Key, Expiry: q.Expiry, Signature: q.Signature, Omitted: omitted}
+	seal := Seal{Entries: len(q.Bodies) - len(omitted), Key: q.Key, Expiry: q.Expiry, Signature: q.Signature, Omitted: omitted, Extras: q.Signed()}
 	return Header{Time: date, Member: q.Member, Sealed: true, Seal: seal}
 }

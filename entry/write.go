@@ -76,6 +76,7 @@ type Seal struct {
 	Expiry    Time
 	Signature sig.Signature
 	Omitted   []Omitted // in ascending order
+	Extras              // only those that are signed
 }
 
 // Omitted stands for a write of the request that made no entry.
@@ -86,17 +87,20 @@ type Omitted struct {
 
 // Append appends the header. The body follows it directly.
 func (h *Header) Append(b []byte) []byte {
-	b = AppendBytes(AppendTime(begin(b, KindWrite), h.Time), h.Member)
+	s, format := &h.Seal, byte(Format)
+	if h.Sealed && s.HasExtras() {
+		format = FormatWithExtras
+	}
+	b = AppendBytes(AppendTime(append(b, byte(KindWrite), format), h.Time), h.Member)
 	if !h.Sealed {
 		return append(b, 0)
 	}
-	s := &h.Seal
 	b = AppendTime(AppendUint(AppendUint(b, uint64(s.Entries)), uint64(s.Key)), s.Expiry)
 	b = AppendUint(append(b, s.Signature[:]...), uint64(len(s.Omitted)))
 	for _, o := range s.Omitted {
 		b = append(AppendUint(b, uint64(o.Index)), o.Hash[:]...)
 	}
-	return b
+	return s.append(b, s.Expiry)
 }
 
 // ParseHeader splits a write entry into its header and its body.
@@ -114,6 +118,11 @@ func ParseHeader(entry []byte) (h Header, body []byte, err error) {
 				r.Failf("omitted writes are out of order")
 			}
 			s.Omitted = append(s.Omitted, o)
+		}
+	}
+	if r.Err() == nil && entry[1] == FormatWithExtras {
+		if s.Extras = r.extras(s.Expiry); !h.Sealed || s.Extras != s.Signed() {
+			r.Failf("it has extras that nobody has signed")
 		}
 	}
 	body = r.Rest()

@@ -63,6 +63,7 @@ type Proved struct {
 	Time       entry.Time  // of a write or root entry
 	Member     string      // who made a write
 	Key        *uint32     // the number of the member's key that signed it; only the first entry of a request holds that
+	Clock      entry.Time  // on the signer's machine, or 0; only that entry holds it, and only if the request has signed it
 	Write      entry.Write // if Kind is entry.KindWrite
 	Root       *entry.Root // if Kind is entry.KindRoot
 	Checkpoint entry.Checkpoint
@@ -147,7 +148,7 @@ func (p *Proved) read(e []byte) (err error) {
 			p.Write, err = entry.ParseWrite(e)
 		}
 		if header.Sealed {
-			p.Key = &header.Seal.Key
+			p.Key, p.Clock = &header.Seal.Key, header.Seal.Clock
 		}
 		p.Time, p.Member, largest = header.Time, header.Member, p.Write.Version
 	case entry.KindRoot:

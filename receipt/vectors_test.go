@@ -45,6 +45,7 @@ type facts struct {
 	Position uint64     `json:"position"`
 	Kind     string     `json:"kind"`
 	Time     entry.Time `json:"time,omitempty"`
+	Clock    entry.Time `json:"clock,omitempty"`
 	Member   string     `json:"member,omitempty"`
 	Op       entry.Op   `json:"op,omitempty"`
 	Document string     `json:"document,omitempty"`
@@ -128,7 +129,7 @@ func (in inputs) verify(id entry.ID) (*receipt.Proved, error) {
 
 func factsOf(p *receipt.Proved) facts {
 	w := p.Write
-	f := facts{Position: p.Position, Kind: p.Kind.String(), Time: p.Time, Member: p.Member, Op: w.Op, Document: w.Document, Ref: w.Ref, Version: w.Version}
+	f := facts{Position: p.Position, Kind: p.Kind.String(), Time: p.Time, Clock: p.Clock, Member: p.Member, Op: w.Op, Document: w.Document, Ref: w.Ref, Version: w.Version}
 	if event, err := trade.ParseEvent(w); err == nil {
 		f.Holder = event.Holder.String()
 	}
@@ -151,7 +152,7 @@ func writeVectors(t *testing.T) {
 		return names[string(content)]
 	}
 	all := index{Genesis: write("genesis.json", s.Genesis.Marshal()), Ledger: s.Genesis.ID()}
-	for _, c := range slices.Concat(s.validScenarios(), s.documentScenarios(), s.damagedScenarios(), s.forgedScenarios(), s.recoveryScenarios()) {
+	for _, c := range slices.Concat(s.validScenarios(), s.documentScenarios(), s.damagedScenarios(), s.forgedScenarios(), s.recoveryScenarios(), s.extrasScenarios()) {
 		stem := "cases/" + c.name
 		v := vector{Name: c.name, Receipt: write(stem+".json", c.receipt), Valid: c.reason == "", Reason: c.reason}
 		if c.anchor != nil {

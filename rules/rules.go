@@ -45,7 +45,8 @@ type Context struct {
 	Position uint64
 	Time     entry.Time
 	Member   string
-	Key      uint32 // the number of the key that signed
+	Key      uint32     // the number of the key that signed
+	Clock    entry.Time // the signer's, or 0 if the request has none
 }
 
 // Denial is a rule's reason for not saving a write.

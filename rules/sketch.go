@@ -88,6 +88,7 @@ type Sketcher struct {
 	// Of the sketch under way.
 	start            int // in changes
 	now, first, last entry.Time
+	clock            entry.Time
 	concerned        MemberSet
 	objection        *Denial
 }
@@ -101,7 +102,14 @@ func (s *Sketcher) Memory() (changes []Change, room []byte) { return s.changes, 
 // Begin starts a sketch. now need only be a guess at the write's ledger time.
 func (s *Sketcher) Begin(now entry.Time) {
 	s.start, s.now, s.first, s.last, s.concerned, s.objection = len(s.changes), now, math.MinInt64, math.MaxInt64, 0, nil
+	s.clock = 0
 }
+
+// SignedAt gives the sketch under way its signer's clock.
+func (s *Sketcher) SignedAt(clock entry.Time) { s.clock = clock }
+
+// Clock returns the signer's clock, or 0 if the request has none.
+func (s *Sketcher) Clock() entry.Time { return s.clock }
 
 // End finishes the sketch with the rules' answer.
 func (s *Sketcher) End(err error) Sketch {

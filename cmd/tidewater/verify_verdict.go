@@ -38,6 +38,7 @@ type provedFacts struct {
 	Key      *uint32            `json:"key,omitempty"`
 	Document string             `json:"document,omitempty"`
 	Time     entry.Time         `json:"time,omitempty"`
+	Clock    entry.Time         `json:"clock,omitempty"`    // on the signer's machine
 	Checksum *document.Checksum `json:"checksum,omitempty"` // of the file that matched
 	Size     uint64             `json:"size"`
 	Root     merkle.Hash        `json:"root"`
@@ -78,7 +79,7 @@ func (v *verification) verdictOnProved(path string, p *receipt.Proved, matched *
 func (v *verification) facts(p *receipt.Proved, matched *document.Document) *provedFacts {
 	f := &provedFacts{
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
-		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil && !p.KeptByOrder,
+		Time: p.Time, Clock: p.Clock, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil && !p.KeptByOrder,
 	}
 	f.Unsettled = p.Standing == receipt.CannotTell && v.export == nil && (v.anchor == nil || v.anchor.Certificate.Size < f.Size)
 	if event, err := trade.ParseEvent(p.Write); err == nil {
@@ -136,6 +137,9 @@ func (v verdict) write(w io.Writer) {
 	}
 	if v.Time != 0 {
 		fmt.Fprintf(w, "  time\t%v\n", v.Time)
+	}
+	if v.Clock != 0 {
+		fmt.Fprintf(w, "  signer's clock\t%v\n", v.Clock)
 	}
 	var signers []string
 	for _, voter := range v.Signers {

@@ -41,6 +41,9 @@ const (
 	RuleDisputed = "disputed"
 )
 
+// RuleOtherFormat is the "not now" of a request whose extras do not fit the version of the rules in force.
+const RuleOtherFormat = "other-format"
+
 // Result is the answer to one write.
 type Result struct {
 	Outcome Outcome

@@ -157,7 +157,7 @@ func verifyRequest(ledger entry.ID, roster *governance.Roster, unit [][]byte) (k
 	}
 	seal := first.Seal
 	key, known := roster.Key(first.Member, seal.Key)
-	if known && !sig.Verify(key.Public, entry.AppendRequestMessage(nil, ledger, first.Member, seal.Key, seal.Expiry, seal.WritesRoot(bodies)), seal.Signature) {
+	if known && !sig.Verify(key.Public, entry.AppendRequestMessage(nil, ledger, first.Member, seal.Key, seal.Expiry, seal.Extras, seal.WritesRoot(bodies)), seal.Signature) {
 		return true, fmt.Errorf("the request is not signed by key %d of %s", seal.Key, first.Member)
 	}
 	return known, nil

@@ -36,8 +36,7 @@ type clocks struct{ written, expiry entry.Time }
 func (c *clocks) walk(f fields) {
 	const signatureBytes = len(sig.Signature{})
 	switch kind, format := f.number(), f.number(); {
-	case format != entry.Format:
-	case kind == uint64(entry.KindWrite):
+	case kind == uint64(entry.KindWrite) && (format == entry.Format || format == entry.FormatWithExtras):
 		f.time(&c.written)
 		f.text(f.number()) // the member
 		if sealed := f.number() > 0; sealed {
@@ -45,7 +44,7 @@ func (c *clocks) walk(f fields) {
 			f.time(&c.expiry)
 			f.noise(signatureBytes)
 		}
-	case kind == uint64(entry.KindRoot):
+	case kind == uint64(entry.KindRoot) && format == entry.Format:
 		f.number()         // the term
 		f.text(f.number()) // the leader
 		f.time(&c.written)

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -51,8 +50,7 @@ func (c *session) governanceLineFor(request *entry.Request, date entry.Time, now
 	case request.Member != c.reader || request.Key != key.Number || request.Expiry < date:
 		return c.reader
 	}
-	message := entry.AppendRequestMessage(nil, c.roster.Ledger, request.Member, request.Key, request.Expiry, merkle.RootOf(request.BodyHashes()))
-	if !sig.Verify(key.Public, message, request.Signature) || !c.desk.recent.add(request.Signature, now) {
+	if !sig.Verify(key.Public, request.AppendMessage(nil, c.roster.Ledger), request.Signature) || !c.desk.recent.add(request.Signature, now) {
 		return c.reader
 	}
 	return c.reader + signedLine

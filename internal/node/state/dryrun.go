@@ -67,5 +67,5 @@ func (d *DryRun) Judge(request *entry.Request, index int) (_ Outcome, err error)
 }
 
 func signedAs(request *entry.Request) *signed {
-	return &signed{signature: new(signature), member: request.Member, key: request.Key, expiry: request.Expiry}
+	return &signed{signature: new(signature), member: request.Member, key: request.Key, expiry: request.Expiry, extras: request.Extras}
 }

@@ -16,8 +16,11 @@ import (
 // the same rules run again in order. So the result is that of one goroutine. See journal/decisions/sketches.md.
 
 // sketchWrite runs the rule of a write's reference, and the rules of trade. Those of governance only ever run in order.
-func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, member string, signingKey uint32, now entry.Time, roster *governance.Roster, w *entry.Write) rules.Sketch {
-	sketcher.Begin(now)
+// The position plays no part.
+func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, c rules.Context, roster *governance.Roster, w *entry.Write) rules.Sketch {
+	member := c.Member
+	sketcher.Begin(c.Time)
+	sketcher.SignedAt(c.Clock)
 	sketcher.Concern(roster.SetOf(member))
 	if w.Ref != "" {
 		key := rules.AppendReferenceKey(sketcher.Room(2+len(member)+len(w.Ref)), member, w.Ref)
@@ -29,7 +32,7 @@ func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, member string, signi
 	if w.Op >= entry.FirstGovernanceOp {
 		return sketcher.End(nil)
 	}
-	return sketcher.End(trade.Judge(sketcher, rows, member, signingKey, roster, w))
+	return sketcher.End(trade.Judge(sketcher, rows, member, c.Key, roster, w))
 }
 
 // sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
@@ -57,7 +60,7 @@ func (w *workspace) sketchAhead(s *signed, write *write) {
 			_ = recover()
 		}
 	}()
-	write.sketch = sketchWrite(&w.sketcher, &w.own, s.member, s.key, s.date, w.roster, &write.Write)
+	write.sketch = sketchWrite(&w.sketcher, &w.own, s.contextAt(w.roster.Ledger, 0, s.date), w.roster, &write.Write)
 	write.sketched = true
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -29,8 +30,13 @@ func badSignature(s *signed) *rules.Denial {
 	return rules.Refuse("bad-signature", "the request is not signed by key %d of %s for this ledger", s.key, s.member)
 }
 
+var errExtrasTooEarly = rules.NotNow(protocol.RuleOtherFormat, "a request with a clock or a serial needs version %d of the rules, which the members have not voted in", governance.Guards.Version())
+
 // authenticate returns the key that signed a request, or at least what authorize reads of it.
 func (m *Machine) authenticate(s *signed) (governance.Key, *rules.Denial) {
+	if s.extras.HasExtras() && !m.tip.roster.Has(governance.Guards) {
+		return governance.Key{}, errExtrasTooEarly
+	}
 	if s.byWriter && s.space.roster == m.tip.roster {
 		return governance.Key{}, nil
 	}
@@ -84,7 +90,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		}
 		return err
 	}
-	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member, Key: s.key}, w)
+	roster, err := m.runRules(s.contextAt(m.id, m.tip.size, now), w)
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
@@ -142,7 +148,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 	t := &m.txn
 	m.judgedInOrder++
 	m.sketcher.Reset()
-	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Key, c.Time, m.tip.roster, &w.Write)
+	sketch := sketchWrite(&m.sketcher, t, c, m.tip.roster, &w.Write)
 	m.concerned, m.objection = sketch.Concerned, sketch.Objection
 	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, sketch.Err
@@ -215,7 +221,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusalAtTip(s *signed, w *write) *rules.Denial {
 	defer m.txn.discard()
-	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member, Key: s.key}, w)
+	_, err := m.runRules(s.contextAt(m.id, m.tip.size, m.tip.time), w)
 	if denial, denied := errors.AsType[*rules.Denial](err); denied && denial.Final {
 		return denial
 	}

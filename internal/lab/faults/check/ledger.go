@@ -150,6 +150,9 @@ func (c *run) readWrite(position uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if header.Seal.HasExtras() && !governance.Guards.In(h.assembly.apply) {
+		return fmt.Errorf("it has a clock or a guard under version %d of the rules", h.assembly.apply)
+	}
 	c.readTime(position, header.Time)
 	id := record.Identify(header.Member, body)
 	h.slots[position].write = id
