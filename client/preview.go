@@ -68,7 +68,9 @@ func (c *Client) foretell(ctx context.Context, write entry.Write, forApproval bo
 	if err != nil {
 		return err
 	}
-	p := &Preview{Position: run.position, Name: trade.EventName(write.Op), Description: trade.Describe(write), Details: event, NeedsApproval: run.needsApproval, Effects: []Effect{}}
+	unapproved := event // No words may say that a key has approved the write until that is saved.
+	unapproved.Approval = nil
+	p := &Preview{Position: run.position, Name: trade.EventName(write.Op), Description: trade.Describe(unapproved.Write()), Details: event, NeedsApproval: run.needsApproval, Effects: []Effect{}}
 	if earlier, used := errors.AsType[rules.Earlier](run.verdict); used {
 		p.Duplicate, err = true, p.checkRepeats(ctx, c, earlier)
 	} else if denial, denied := errors.AsType[*rules.Denial](run.verdict); denied {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -144,7 +143,7 @@ func (r Rule) String() string {
 	if r.Count == 0 {
 		needs = fmt.Sprintf("yes from more than %d/%d of the members", r.MoreThan.Numerator, r.MoreThan.Denominator)
 	}
-	return fmt.Sprintf("%s%s, within %s", needs, including(r.Minimums), span(r.Lapse()))
+	return fmt.Sprintf("%s%s, within %s", needs, including(r.Minimums), entry.DescribeDuration(r.Lapse()))
 }
 
 func (t Threshold) String() string {
@@ -184,14 +183,6 @@ func plural(n int, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
-}
-
-func span(d time.Duration) string {
-	const day = 24 * time.Hour
-	if d%day == 0 {
-		return plural(int(d/day), "day")
-	}
-	return d.String()
 }
 
 func yesOrNo(yes bool) string {

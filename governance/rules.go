@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -131,7 +132,7 @@ func (r Rule) check() error {
 		}
 	}
 	if r.LapseSeconds < int64(MinLapse.Seconds()) || r.LapseSeconds > int64(MaxLapse.Seconds()) {
-		return fmt.Errorf("needs a time to lapse from %s to %s", span(MinLapse), span(MaxLapse))
+		return fmt.Errorf("needs a time to lapse from %s to %s", entry.DescribeDuration(MinLapse), entry.DescribeDuration(MaxLapse))
 	}
 	return nil
 }

@@ -27,16 +27,16 @@ func (b *Bill) Claim() Claim {
 	return Claim{b.Version, b.State, b.Holder, b.Endorsee, b.Straight, b.Named, b.Pledged, b.Credit, b.Drawing, b.Commitment, b.Offer}
 }
 
-// Summary gives the claim in words.
+// Summary gives the claim in words. They are in the past tense, since a timeline or a repeat shows them long afterwards.
 func (c *Claim) Summary(id string) string {
 	if c.Version == 0 {
-		return "bill " + id + " has not been issued"
+		return "bill " + id + " had not been issued"
 	}
 	b := Bill{
 		ID: id, State: c.State, Holder: c.Holder, Endorsee: c.Endorsee, Straight: c.Straight, Named: c.Named, Pledged: c.Pledged,
 		Credit: c.Credit, Drawing: c.Drawing, Offer: c.Offer, History: History{Version: c.Version},
 	}
-	return b.Summary()
+	return b.summary("was")
 }
 
 func (c *Claim) append(b []byte) []byte {

@@ -53,7 +53,7 @@ func (e *Event) describe() string {
 	case OpSurrenderForPaper:
 		return "surrender " + subject + " for a switch to paper"
 	case OpOffer:
-		return fmt.Sprintf("offer %s %s, for %v", subject, e.Offer.words(), time.Duration(e.LapseMillis)*time.Millisecond)
+		return fmt.Sprintf("offer %s %s, for %s", subject, e.Offer.words(), entry.DescribeDuration(time.Duration(e.LapseMillis)*time.Millisecond))
 	case OpTake:
 		if e.Holder.IsZero() {
 			return "take the offer of " + subject + ", which stays with its holder until that says it has been paid"

@@ -29,8 +29,8 @@ func TestNewEventsAreDescribedAndWaitForVersion2(t *testing.T) {
 	for i, write := range newInVersion2(t) {
 		_ = w.expect(t, "not now apply-version", "bank2", write)
 		want := []string{
-			"certify that bill shipper1/BL-1 is active at version 3, held by shipper2, to order, blank, and locked by drawing 1 of credit bank1/LC-1",
-			"certify that bill shipper1/NONE has not been issued",
+			"certify that bill shipper1/BL-1 was active at version 3, held by shipper2, to order, blank, and locked by drawing 1 of credit bank1/LC-1",
+			"certify that bill shipper1/NONE had not been issued",
 			"reimburse drawing 1 of credit bank1/LC-1",
 			"dispute drawing 1 of credit bank1/LC-1",
 			"in the name of bank1, honour drawing 1 of credit bank1/LC-1, with bill shipper1/BL-1",

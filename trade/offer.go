@@ -75,7 +75,7 @@ func readOfferTerms(r *entry.Reader) (t OfferTerms) {
 func readOfferTime(r *entry.Reader) uint64 {
 	milliseconds := r.Uint()
 	if milliseconds == 0 || milliseconds > uint64(MaxOfferTime.Milliseconds()) {
-		r.Failf("an offer lasts from 1 ms to %v", MaxOfferTime)
+		r.Failf("an offer lasts from 1 ms to %s", entry.DescribeDuration(MaxOfferTime))
 	}
 	return milliseconds
 }

@@ -111,7 +111,7 @@ func TestACertificateProvesWhoHeldABill(t *testing.T) {
 		shipper1 0 $BILL b --holder bank1 --blank
 		insurer1 0 bill certify shipper1/b --ref held --receipt held.json --json => "holder":"bank1"
 		bank1    0 bill transfer shipper1/b --to bank2 --version 1
-		insurer1 0 bill certify shipper1/b --ref early => Already saved; has not been issued
+		insurer1 0 bill certify shipper1/b --ref early => Already saved; had not been issued
 		insurer1 0 bill certify shipper1/b --ref held => Already saved; held by bank1
 		insurer1 1 bill certify shipper1/other --ref held => has used reference
 		insurer1 0 bill certify shipper1/b => held by bank2

@@ -14,7 +14,7 @@ func TestOffersAndPaper(t *testing.T) {
 		shipper1 0 bill issue --file samples/cover.txt --number B --holder bank1 --blank --receipt issue.json
 		bank2 1 bill take shipper1/B => not on offer
 		bank1 2 bill offer shipper1/B --to bank2 --lapses-after 0s => from 1ms
-		bank1 0 bill offer shipper1/B --to bank2 => for 24h0m0s
+		bank1 0 bill offer shipper1/B --to bank2 => for 1 day
 		bank3 0 bill show shipper1/B => Holder   bank1; Offered  to bank2 until
 		bank3 0 bill certify shipper1/B => held by bank1; offered to bank2
 		bank1 3 bill transfer shipper1/B --to bank3 => locked while it is on offer
