@@ -161,7 +161,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)
 	}
-	if err := c.tryCredential(); err != nil {
+	if err := c.TryKey(); err != nil {
 		return nil, err
 	}
 	trust, err := onDisk(c.life, c.disk, func() (*receipt.Trust, error) { return installed.Trust(profile.Dir, genesis) })

@@ -19,6 +19,8 @@ type DossierParts struct {
 	Issue    *receipt.Receipt // of the document, with its salt
 	Certify  bool             // also save a certification, which is a write
 	Ref      string           // for that, such as the reader's nonce; the default is a new one
+	// CertifiedAt, in place of Certify, is the position of a certification that is saved already.
+	CertifiedAt uint64
 }
 
 // Dossier packs a bill's document with the receipts of its history, and returns what that proves. It does so for a document that
@@ -42,6 +44,20 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	}
 	readHistory := func(bill *Bill, version uint64) ([]dossier.Proof, error) {
 		return c.timeline().historyOfDocument(ctx, bill, version, func(e Event) bool { return file.Verify(e.Write, d.Salt) == nil })
+	}
+	if parts.CertifiedAt != 0 {
+		certified, proof, err := c.certificationAt(ctx, parts.CertifiedAt, bill.ID)
+		if err == nil && certified.Version > bill.Version {
+			bill, err = c.Bill(ctx, Read{}, bill.ID)
+		}
+		if err == nil {
+			d.History, err = readHistory(bill, certified.Version)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		d.Certification = new(dossier.ProofOf(proof))
+		return c.finishDossier(d)
 	}
 	// The history comes first, so that no certification is saved for a dossier that cannot be made.
 	if d.History, err = readHistory(bill, bill.Version); err != nil {
@@ -76,6 +92,18 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, savedButUnread(ctx, done.Saved, "a true history", withoutResult(err))
 	}
 	return d, finding, nil
+}
+
+func (c *Client) certificationAt(ctx context.Context, position uint64, bill string) (trade.Claim, *receipt.Receipt, error) {
+	proof, err := c.Receipt(ctx, position)
+	if err != nil {
+		return trade.Claim{}, nil, err
+	}
+	event, err := Entry{Position: position, Bytes: proof.Entry}.Event()
+	if err != nil || event.Details.Op != trade.OpCertify || event.Details.Document != bill {
+		return trade.Claim{}, nil, errorf(WrongCall, "invalid", "the document is of bill %s, and the entry at position %d is no certification of that bill", bill, position)
+	}
+	return event.Details.Claim, proof, nil
 }
 
 func (c *Client) finishDossier(d *dossier.Dossier) (*dossier.Dossier, *dossier.Finding, error) {

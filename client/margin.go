@@ -117,7 +117,7 @@ func takesWrites(leader *NodeStatus) bool {
 // can sign. It writes nothing.
 func (c *Client) CanWrite(ctx context.Context) bool {
 	name, err := c.AwaitLeader(ctx)
-	if err != nil || c.tryCredential() != nil {
+	if err != nil || c.TryKey() != nil {
 		return false
 	}
 	if c.network.leader.Load() == nil {

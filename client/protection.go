@@ -15,7 +15,7 @@ import (
 func (s *Status) judgeProtection(lineage receipt.Lineage) {
 	voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n NodeStatus) bool { return n.Role != string(governance.Voter) || n.Commit == 0 })
 	if len(voters) == 0 {
-		s.Weakness = "no voter in reach can tell"
+		s.Weakness, s.ProtectionUnknown = "no voter in reach can tell", true
 		return
 	}
 	slices.SortStableFunc(voters, func(a, b NodeStatus) int { return cmp.Compare(b.Commit, a.Commit) })

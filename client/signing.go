@@ -56,8 +56,8 @@ func (p *Profile) withSigners(options Options) (_ *Profile, err error) {
 	return &changed, nil
 }
 
-// tryCredential fails unless the key that the client connects with can sign now.
-func (c *Client) tryCredential() error {
+// TryKey fails unless the key that the client connects with can sign now. That is its writer key, unless it is Governing.
+func (c *Client) TryKey() error {
 	if !isOutside(c.credential) {
 		return nil
 	}

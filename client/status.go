@@ -67,6 +67,8 @@ type Status struct {
 	// BearsDishonestMember says that no one member can fork the ledger or undo a saved write. Otherwise Weakness says why one can.
 	BearsDishonestMember bool   `json:"bears_dishonest_member"`
 	Weakness             string `json:"weakness,omitempty"`
+	// ProtectionUnknown says that BearsDishonestMember is false only because no voter has told.
+	ProtectionUnknown bool `json:"protection_unknown,omitempty"`
 }
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of

@@ -40,12 +40,7 @@ func writeStatus(w io.Writer, status *client.Status) {
 	if status.Leader != "" {
 		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
 	}
-	fmt.Fprintln(w, governance.DescribeProtection(status.Weakness))
-	fmt.Fprint(w, status.History)
-	if uncounted := status.Uncounted(); len(uncounted) > 0 && len(status.History.Lost) > 0 {
-		fmt.Fprintf(w, " Keep the data of %s: it cannot all be read, and may still hold them.", strings.Join(uncounted, ", "))
-	}
-	fmt.Fprint(w, "\n\n")
+	fmt.Fprintf(w, "%s\n%s\n\n", protectionText(status), historyText(status))
 	fmt.Fprintln(w, "NODE\tOWNER\tROLE\tADDRESS\tCODE\tCOMMIT\tSTATE")
 	for _, n := range status.Nodes {
 		code, commit := "-", "-"
@@ -64,6 +59,28 @@ func writeStatus(w io.Writer, status *client.Status) {
 	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == status.Leader }); i >= 0 && status.Nodes[i].Waiting != "" {
 		fmt.Fprintf(w, "\nA change of nodes waits for: %s\n", status.Nodes[i].Waiting)
 	}
+}
+
+func protectionText(status *client.Status) string {
+	if status.ProtectionUnknown {
+		return "It is not known whether the voters bear a dishonest member: " + status.Weakness + "."
+	}
+	return governance.DescribeProtection(status.Weakness)
+}
+
+// historyText does not let a node that is silent pass for one that holds nothing.
+func historyText(status *client.Status) string {
+	if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Up }) {
+		return "The copies of the history cannot be counted, since no node answers."
+	}
+	text := status.History.String()
+	if uncounted := status.Uncounted(); len(uncounted) > 0 && len(status.History.Lost) > 0 {
+		text += fmt.Sprintf(" Keep the data of %s: it cannot all be read, and may still hold them.", strings.Join(uncounted, ", "))
+	}
+	if status.History.Short() && slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return !n.Up && n.Role == string(governance.Voter) }) {
+		text += " Voters that do not answer are not counted."
+	}
+	return text
 }
 
 func writeBuckets(w io.Writer, nodes []client.NodeStatus) {
@@ -115,7 +132,7 @@ func nodeState(n client.NodeStatus, leader string) string {
 		return n.Trouble
 	case n.Mending:
 		return "mending its stores from its peers; keep it running"
-	case n.Unheard && retired:
+	case n.Unheard && !n.Signs:
 		return "not heard, and may still run: " + n.Trouble
 	case !n.Up && retired:
 		return "off"

@@ -85,7 +85,13 @@ func (c *call) checkBill(in *TitleCheck) (*CheckedBill, error) {
 	return &CheckedBill{Verdict: string(title.Verdict), Lock: title.Lock, Live: title.Live(), State: title.State, Bill: title.Bill}, nil
 }
 
-func (c *call) packDossier(in *BillCheck) (*dossier.Dossier, error) {
+// DossierRequest names what goes into a dossier.
+type DossierRequest struct {
+	BillCheck
+	Certification uint64 `json:"certification,omitempty" doc:"The position of a saved certification of the bill. The dossier then holds it, and is as of that moment."`
+}
+
+func (c *call) packDossier(in *DossierRequest) (*dossier.Dossier, error) {
 	file, issue, err := in.open()
 	if err == nil {
 		_, err = file.parse() // for the gateway's own limits
@@ -93,7 +99,7 @@ func (c *call) packDossier(in *BillCheck) (*dossier.Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := client.DossierParts{Document: file.Base64, Issue: issue}
+	parts := client.DossierParts{Document: file.Base64, Issue: issue, CertifiedAt: in.Certification}
 	if file.Base64 == nil {
 		parts.Document = file.JSON
 	}

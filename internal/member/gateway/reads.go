@@ -17,6 +17,7 @@ func readRoutes() []*route {
 	return []*route{
 		list(trade.Held, "held", "listHeld", "Read a page of the bills that a member holds, and its open credits."),
 		list(trade.Awaiting, "awaiting", "listAwaiting", "Read a page of the bills, credits and drawings that wait for a member to act."),
+		get("/v1/lists/purchases", "listPurchases", "Read the bills whose offers your member has taken, and that wait for its payment.", (*call).purchases).on(pageLane),
 		get("/v1/lists/issued", "listIssued", "Read a page of the bills that a carrier has issued, in every state.", (*call).issued).on(pageLane),
 		get("/v1/steps", "listSteps", "Ask the rules which events of a document your token could write now.", (*call).steps).on(pageLane).withSigner(),
 		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt).on(receiptLane),
@@ -123,6 +124,16 @@ func (q *memberPageQuery) list() client.ListQuery {
 
 func (c *call) issued(in *memberPageQuery) (*client.ListPage, error) {
 	return c.Client.Issued(c.ctx, in.read(), in.list())
+}
+
+// Purchases is a list with no pages.
+type Purchases struct {
+	Items []client.Item `json:"items"`
+}
+
+func (c *call) purchases(in *freshness) (*Purchases, error) {
+	items, err := c.Client.Purchases(c.ctx, in.read())
+	return &Purchases{items}, err
 }
 
 type receiptQuery struct {

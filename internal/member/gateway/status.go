@@ -26,6 +26,7 @@ func statusRoutes() []*route {
 			return c.Client.Status(c.ctx)
 		}).locally(),
 		get("/v1/status/about", "about", "Whose gateway this is, and what your token allows.", (*call).about).locally().withSigner(),
+		get("/v1/status/signing", "trySigning", "Fail unless the gateway could now sign and record a write of your token. It asks no node.", (*call).trySigning).locally().withSigner(),
 		get("/v1/status/activity", "activity", "The writes through this gateway in each recent second.", func(c *call, _ *struct{}) (*Activity, error) {
 			return c.meter.activity(time.Now()), nil
 		}).locally(),
@@ -58,6 +59,18 @@ func (c *call) about(*struct{}) (*About, error) {
 		about.Limits = &c.named.Limits
 	}
 	return about, nil
+}
+
+// Signing names a key that can sign.
+type Signing struct {
+	Key uint32 `json:"key"`
+}
+
+func (c *call) trySigning(*struct{}) (*Signing, error) {
+	if !c.canLog() {
+		return nil, notNow("write-log", "the gateway cannot record who asks for a write in its log of writes")
+	}
+	return &Signing{c.Client.Profile().WriterKeyNumber}, c.Client.TryKey()
 }
 
 // ready tells a load balancer whether linearizable reads work now and, for a member, writes too. It needs no
