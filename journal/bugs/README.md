@@ -72,7 +72,8 @@ Elections, replication, changes of the voters and ledger time.
 - [The bound on a dishonest leader's tail made honest leaders turn most writes away](consensus/tail-bound-starved-narrow-lines.md)
 - [Right members that own no node can lift the hold on ledger time (open)](consensus/last6-more-right-members-leap-time.md)
 - [Beside a node of 0.4.0, two slow members of twelve backdated writes](consensus/last6-old-node-hides-right-members.md)
-- [A liar's tail of many root entries holds an even set up long after the liar has gone (open)](consensus/last6-disowning-takes-minutes.md)
+- [A liar's tail of many root entries held an even set up long after the liar had gone](consensus/last6-disowning-takes-minutes.md)
+- [A liar that had itself elected many thousand times halted an even set](consensus/liar-piles-up-elections.md)
 - [Three voters of four commit nothing after a power cut if two have slow clocks (open)](consensus/last6-two-slow-clocks-halt-four.md)
 - [The waits for leaders that fall silent in a row add up (open)](consensus/faults-in-a-row.md)
 - [Ledger time follows the voters' wrong clocks if no member knows better](consensus/most-clocks-wrong-without-members.md)

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
@@ -111,14 +113,51 @@ func TestWritesGoOnAfterALiarsManyElections(t *testing.T) {
 		must(rival.elect(term, s.votesFor(rival, term, 2, 3)))
 		s.tellStory(rival, 0, 4)
 		s.electAgain(long, term+1, 2, 3)
-		s.weather.delay = 4 * ms // the leader sends the tail anew at each round trip, which is slow to simulate
-		known.Bug(t, "liar-piles-up-elections", func() error {
-			if !s.outlivesLiar() {
-				return known.Symptom("no write commits past a tail of %d bytes", s.uncommittedBytes(2))
-			}
-			return nil
-		})
+		s.weather.delay = 4 * ms
+		s.expect(s.uncommittedBytes(2) > smallAside, "the tail is longer than what n4 may hold aside")
+		s.expect(s.outlivesLiar(), "a write commits")
 	}, smallTails)
+}
+
+// Otherwise any node could fill a voter's memory, by claiming to lead.
+func TestOnlyElectionsThatWereWonTakeNoRoomAside(t *testing.T) {
+	for name, test := range map[string]struct {
+		forge func(*entry.Election)
+		fits  bool
+	}{
+		"won":            {func(*entry.Election) {}, true},
+		"a forged vote":  {func(e *entry.Election) { e.Votes[1].Signature[0]++ }, false},
+		"a vote too few": {func(e *entry.Election) { e.Votes = e.Votes[1:] }, false},
+		"repeated":       {nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 4, func(s *stage) {
+				log := s.turnLiar()
+				long, rival, term := log(), log(), uint64(2)
+				for ; term < 80; term++ {
+					must(long.elect(term, s.votesFor(long, term, 2, 3)))
+				}
+				must(rival.elect(term, s.votesFor(rival, term, 2, 3)))
+				s.tellStory(rival, 0, 4)
+				shared, term := log(), term+1
+				tail := slices.Clone(long.entries[shared.size():])
+				for i := 0; i < len(tail); i += 2 {
+					e, err := entry.ParseElection(tail[i])
+					if must(err); test.forge == nil {
+						tail[i] = tail[0]
+					} else {
+						test.forge(e)
+						tail[i] = e.Entry()
+					}
+				}
+				acks := s.record(sentBy(4), func(l letter) bool { return l.Kind == consensus.KindAck })
+				s.forge(1, 4, consensus.Message{Kind: consensus.KindAppend, Term: term, Size: shared.size(), Tree: shared.tree.Root(), Entries: tail})
+				s.runFor(10 * ms)
+				fits := slices.ContainsFunc(acks.caught, func(l letter) bool { return l.Size == long.size() })
+				s.expect(fits == test.fits, "n4 holds the tail aside: %t", test.fits)
+			}, smallTails)
+		})
+	}
 }
 
 func (s *stage) nameTermAhead(ahead time.Duration, audience ...int) {
@@ -225,12 +264,12 @@ func TestHalfAnEvenSetStartsWithSlowClocks(t *testing.T) {
 
 func TestWritesGoOnAfterALiarsManyRootEntries(t *testing.T) {
 	effort.Medium(t)
-	wait := func(s *stage, roots int) time.Duration {
+	wait := func(s *stage, shared, roots int) time.Duration {
 		s.save(1)
 		s.settle()
-		log := s.turnLiar()
-		s.tellStory(log(), 1, 2, 3)
-		s.tellStory(log(), roots, 4)
+		common := s.tellStory(s.turnLiar()(), shared)
+		s.tellStory(s.newTale(0, common.entries), 1, 2, 3)
+		s.tellStory(common, roots, 4)
 		s.weather.delay = 80 * ms
 		s.kill(1)
 		s.free = true
@@ -239,11 +278,12 @@ func TestWritesGoOnAfterALiarsManyRootEntries(t *testing.T) {
 		return s.now - began
 	}
 	t.Run("ten", func(t *testing.T) {
-		story(t, 4, func(s *stage) { s.expect(wait(s, 10) <= promisedWait, "it commits in time") })
+		story(t, 4, func(s *stage) { s.expect(wait(s, 0, 10) <= promisedWait, "it commits in time") })
 	})
 	t.Run("thousands", func(t *testing.T) {
-		story(t, 4, func(s *stage) {
-			known.Bug(t, "last6-disowning-takes-minutes", func() error { return known.Excess("the wait", wait(s, 4000), promisedWait, 8*time.Second) })
-		})
+		story(t, 4, func(s *stage) { s.expect(wait(s, 0, 4000) <= promisedWait, "it commits in time") })
+	})
+	t.Run("thousands after shared ones", func(t *testing.T) {
+		story(t, 4, func(s *stage) { s.expect(wait(s, 1000, 4000) <= promisedWait, "it commits in time") })
 	})
 }

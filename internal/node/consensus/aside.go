@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/election"
 )
 
 // Some of a leader's entries may enter the log only together with later ones.
@@ -16,6 +18,7 @@ import (
 //   - Those that are dated too late or find the tail full, but that the leader says are committed. A certificate must bear that out.
 //
 // They wait in memory, and are acknowledged as received, so that the stream goes on. A node that has no room for them fetches a snapshot.
+// No snapshot holds an uncommitted tail, so there must be room for any tail that another voter can have taken: see tailFull.
 
 var errNotCertified = errors.New("the certificate that came with it is not for these entries")
 
@@ -33,7 +36,7 @@ type aside struct {
 
 	units   []Unit
 	entries uint64
-	bytes   int
+	bytes   int // without the units that begin a term on a majority's votes
 	// The ends of the first root entry of a later term than the mark, and of the first that is not below it; 0 until there is one.
 	newTerm, level uint64
 }
@@ -48,7 +51,7 @@ func (a *aside) end() uint64 {
 
 func (a *aside) add(unit Unit) {
 	parts := unit.Parts()
-	a.units, a.entries, a.bytes = append(a.units, unit), a.entries+uint64(len(parts.Entries)), a.bytes+sizeOf(parts.Entries)
+	a.units, a.entries = append(a.units, unit), a.entries+uint64(len(parts.Entries))
 	if root := parts.Root; root != nil && root.Term > a.mark.Term {
 		a.newTerm, a.level = cmp.Or(a.newTerm, a.end()), cmp.Or(a.level, a.end())
 	} else if root != nil && root.Term == a.mark.Term && a.end() >= a.mark.Size {
@@ -78,11 +81,29 @@ func (c *Core) putAside(unit Unit, relayed bool) bool {
 		f.direct = true
 		return false
 	}
+	if parts := unit.Parts(); !c.wonAt(f.aside.end(), parts.Election) {
+		f.aside.bytes += sizeOf(parts.Entries)
+	}
 	f.aside.add(unit)
 	if f.aside.relayed = f.aside.relayed || relayed; f.aside.bytes > c.limits.AsideBytes {
 		f.aside, f.tooMuchAside = nil, true
 	}
 	return f.aside != nil
+}
+
+// wonAt tells whether a majority has voted for an election entry at that position. A full tail takes any number of those, so they
+// must take no room aside. Each costs the leader a real election, since a vote signs the position, and a voter gives one in a term.
+//
+// The entry's own roster is not known before it is applied. But a set goes out of force only on a certificate, and the leader's
+// log has none past the point where it parts from this one. So one of the sets at this log's tip has voted in each of its elections.
+func (c *Core) wonAt(position uint64, e *entry.Election) bool {
+	roster := c.log.Roster()
+	return e != nil && e.Size == position && slices.ContainsFunc(setsOf(roster), func(set entry.NodeSet) bool {
+		return majority(&set, func(name string) bool {
+			i := slices.IndexFunc(e.Votes, func(vote entry.Vote) bool { return vote.Node == name })
+			return i >= 0 && election.CheckVote(c.config.Ledger, e.Campaign, e.Votes[i], roster) == nil
+		})
+	})
 }
 
 // settleAside lets the waiting entries into the log, if an append has brought what they wait for. It is false if they are refused.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -14,7 +15,7 @@ import (
 // that one's checkpoints its own log lacks. It thereby disowns them: it has not helped to certify them, and never will.
 // A checkpoint that too few voters are left to sign is dropped. Of two rivals that is true of at least one.
 
-// maxAskedMarks bounds the checkpoints in one question. A longer story is dropped in several steps.
+// maxAskedMarks bounds the checkpoints in one question. It is enough for a story of 20 million: see spreadMarks.
 const maxAskedMarks = 256
 
 // disowning is what a node knows of a leader that has told two stories. It lasts until the process ends.
@@ -103,17 +104,25 @@ func (c *Core) askDisownings() {
 		return
 	}
 	d.askAt = c.clock.now + c.timing.Heartbeat
-	m := &Message{Kind: KindAskDisown, Stories: d.stories}
-	for _, p := range c.tail.checkpoints[max(0, len(c.tail.checkpoints)-maxAskedMarks):] {
-		if d.concerns(p.root.Term) {
-			m.Marks = append(m.Marks, entry.Mark{Term: p.root.Term, Size: p.Size, Root: p.Root})
-		}
-	}
+	first := sort.Search(len(c.tail.checkpoints), func(i int) bool { return c.tail.checkpoints[i].root.Term >= c.log.Term() })
+	m := &Message{Kind: KindAskDisown, Stories: d.stories, Marks: spreadMarks(c.tail.checkpoints[first:])}
 	for name := range c.otherVoters() {
 		if !c.peers.link(name).lacksMarks() {
 			c.send(name, m)
 		}
 	}
+}
+
+// spreadMarks picks the checkpoints of a story to ask about, in ascending order. It takes the last, then each a sixteenth farther
+// from the end, and the first. So each round of questions drops all but a sixteenth of what can be dropped.
+func spreadMarks(story []*checkpoint) (marks []entry.Mark) {
+	last := len(story) - 1
+	for back := 0; back <= last && len(marks) < maxAskedMarks; back += max(1, min(back/16, last-back)) {
+		p := story[last-back]
+		marks = append(marks, entry.Mark{Term: p.root.Term, Size: p.Size, Root: p.Root})
+	}
+	slices.Reverse(marks)
+	return marks
 }
 
 // onAskDisown answers only once the platform counter knows that this node has left the term.

@@ -24,6 +24,4 @@ The find's script waited for the voters to take the whole tail. In its replaceme
 
 **Cost.** A node that catches up on history without waypoints turns to a snapshot after 112 MiB of entries, if 256 MiB of changes have not come first. Voters of 0.4.0 still take any tail.
 
-**What remains** is `liar-piles-up-elections`. Each election may add about 1 to 3 KiB to a full tail, and the voters grant a liar as many as it asks for. Many thousands of them pass the bound on what is held aside.
-No cap on those will do, since the liar would fill it, and its heir needs one more. A fix must let a follower swap a tail of any length, for example from its disk.
-`TestWritesGoOnAfterALiarsManyElections` is the expected failure, with small bounds. It was not tried on real processes.
+A full tail still takes the units that begin terms. [That was a bug of its own.](liar-piles-up-elections.md)
