@@ -40,10 +40,10 @@ func lateCases() []lateCase {
 		{issue: "full-link", worst: 30 * second, config: Config{Config: load.Config{Seed: 420015, Rate: 2000}, Scenario: "narrow", Voters: 7, Map: threeRegions()}},
 		{issue: "too-narrow-stall", worst: 10 * second, narrow: true, config: narrow(threeRegions())},
 		{issue: "narrow-without-datagrams", worst: 20 * second, narrow: true, config: narrow(strands)},
-		{issue: "peak-backlog", worst: 30 * second, config: Config{
+		{issue: "peak-backlog", worst: 60 * second, config: Config{
 			Config: load.Config{Seed: 1, Rate: 25_000, Batch: 200}, Scenario: "outage", Outage: 10 * second, Voters: 6, Duration: second, Map: threeRegions(),
 		}},
-		{issue: "refusals-after-failover", worst: 30 * second, config: Config{
+		{issue: "refusals-after-failover", worst: 40 * second, config: Config{
 			Config: load.Config{Seed: 2, Rate: 25_000, Batch: 1000}, Scenario: "bare-majority", Voters: 12, Duration: 16 * second, Map: threeRegions(),
 		}},
 		{issue: "slow-after-a-liar", worst: 10 * second, config: Config{

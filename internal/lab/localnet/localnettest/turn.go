@@ -15,10 +15,15 @@ import (
 	"tidewater.example/tidewater/internal/lab/effort"
 )
 
-const (
-	coresPerNetwork = 4
-	turnPoll        = 20 * time.Millisecond
-)
+const turnPoll = 20 * time.Millisecond
+
+// coresPerNetwork is what a test's network needs on average. Most of its time goes to waiting.
+func coresPerNetwork() int {
+	if strings.Contains(os.Getenv("GOFLAGS"), "-race") {
+		return 3
+	}
+	return 2
+}
 
 var holders sync.Map // the names of this process's tests that have a turn
 
@@ -50,7 +55,7 @@ func takeTurn(t testing.TB, skip func(testing.TB)) {
 	if _, benchmark := t.(*testing.B); !benchmark {
 		skip(t)
 	}
-	seat, err := awaitSeat(max(1, runtime.NumCPU()/coresPerNetwork))
+	seat, err := awaitSeat(max(1, runtime.NumCPU()/coresPerNetwork()))
 	if err != nil {
 		t.Fatalf("waiting for room to run a network: %v", err)
 	}
@@ -63,7 +68,7 @@ func takeTurn(t testing.TB, skip func(testing.TB)) {
 
 // awaitSeat locks one of so many files. The system drops a lock when its process ends, however it ends.
 func awaitSeat(seats int) (*os.File, error) {
-	dir, err := scratchDir(fmt.Sprint("seats ", seats))
+	dir, err := scratchDir(fmt.Sprint("seats ", seats, " on ", os.Getenv("TIDEWATER_TEST_LANE"))) // Each job of .ci/run has its own cores.
 	if err != nil {
 		return nil, err
 	}
