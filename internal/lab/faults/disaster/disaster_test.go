@@ -182,6 +182,7 @@ func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
 // A kill that misses the transition still makes a recovery, which is judged like any other.
 func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
 	t.Parallel()
+	localnettest.TakeTurn(t) // A try that was skipped would pass for a miss.
 	const tries = 8
 	for try := range tries {
 		var hit bool
@@ -217,15 +218,17 @@ func destroyDuringATransition(t *testing.T) (hit bool) {
 			links.Impose(from, to, proxy.Condition{Delay: 100 * time.Millisecond})
 		}
 	}
+	r.awaitWrites(1)
 	voting, giveUp := context.WithCancel(r.ctx)
 	var voter sync.WaitGroup
 	voter.Go(func() { _ = r.Vote(voting, decider, id) }) // its receipt may never come
-	r.await("n1 is in the transition, or past it", func() bool {
-		status, err := watcher.NodeStatus(r.ctx, "n1")
-		isRetired := func(p governance.Peer) bool { return p.Role == governance.Retired }
-		return err == nil && (status.Sets != nil || slices.ContainsFunc(watcher.KnownDirectory().Nodes, isRetired))
-	})
-	time.Sleep(50 * time.Millisecond) // for its disk
+	for _, survivor := range []string{"n1", "n6"} {
+		r.await(survivor+" is in the transition, or past it", func() bool {
+			status, err := watcher.NodeStatus(r.ctx, survivor)
+			isRetired := func(p governance.Peer) bool { return p.Role == governance.Retired }
+			return err == nil && (status.Sets != nil || slices.ContainsFunc(watcher.KnownDirectory().Nodes, isRetired))
+		})
+	}
 	r.must(r.Kill(r.Nodes()...))
 	giveUp()
 	voter.Wait()
@@ -260,7 +263,7 @@ func TestTheVotersAreLostDuringATransition(t *testing.T) {
 func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
 	t.Parallel()
 	r, images := newRig(t, 4), filepath.Join(t.TempDir(), "images")
-	r.must(r.Kill(r.Nodes()...))
+	r.kill(r.Nodes()...)
 	r.must(exec.Command("cp", "-a", r.Dir, images).Run())
 	old, err := localnet.Open(images, localnet.Options{Binary: localnettest.Binary(t)})
 	r.must(err)

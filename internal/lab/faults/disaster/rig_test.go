@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,12 +30,18 @@ import (
 // patience bounds each wait. None of these tests is timed.
 const patience = 2 * time.Minute
 
+// spareWrites is how many writes the load may make past those that a test has waited for. They keep the test's next step under load.
+const spareWrites = 600
+
 // rig is a network under load. Its clients stay open through the disaster and the recovery, and keep every receipt.
+// They write only as much as the test asks for, so a fast machine makes no larger ledger than a slow one.
 type rig struct {
 	*localnet.Network
 	t    *testing.T
 	ctx  context.Context
 	stop func() // the load
+
+	allowed chan struct{} // a token for each write that the load may begin; nil if there is no load
 
 	recoveries []string // the fingerprints of the plans that the test has had signed, the oldest first
 
@@ -67,22 +72,27 @@ func newProxiedRig(t *testing.T, voters int) (*rig, *proxy.Network) {
 }
 
 func loadRig(t *testing.T, network *localnet.Network) *rig {
-	r := &rig{Network: network, t: t}
+	allowed := make(chan struct{}, 10_000)
+	r := &rig{Network: network, t: t, allowed: allowed}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	loading, stopLoad := context.WithCancel(ctx)
 	var writers sync.WaitGroup
-	var stopped atomic.Bool
-	r.ctx, r.stop = ctx, func() { stopped.Store(true); writers.Wait() }
+	r.ctx, r.stop = ctx, func() { stopLoad(); writers.Wait(); r.allowed = nil }
 	for _, member := range []string{"bank1", "shipper1", "insurer1"} {
 		c := localnettest.Client(t, r.Network, member)
 		for writer := range 8 {
 			writers.Go(func() {
-				for i := 0; !stopped.Load(); i++ {
-					r.write(c, fmt.Sprintf("%d-%d", writer, i))
+				for i := 0; loading.Err() == nil; i++ {
+					select {
+					case <-allowed:
+						r.write(c, fmt.Sprintf("%d-%d", writer, i))
+					case <-loading.Done():
+					}
 				}
 			})
 		}
 	}
-	t.Cleanup(func() { stopped.Store(true); cancel(); r.stop() })
+	t.Cleanup(func() { cancel(); r.stop() })
 	r.awaitWrites(1500) // so that the packs have a waypoint
 	return r
 }
@@ -120,14 +130,27 @@ func (r *rig) await(what string, done func() bool) {
 	}
 }
 
+// awaitWrites returns once so many more writes are saved. The load is then still running.
 func (r *rig) awaitWrites(more int) {
 	want := len(r.saved()) + more
+	for range more + spareWrites - len(r.allowed) {
+		r.allowed <- struct{}{}
+	}
 	r.await("writes go on", func() bool { return len(r.saved()) >= want })
+}
+
+// kill kills nodes with writes in flight, unless the load has ended or too few nodes run to save any.
+func (r *rig) kill(nodes ...string) {
+	running := slices.DeleteFunc(r.Nodes(), func(name string) bool { return !r.Running(name) })
+	if r.allowed != nil && len(running) > len(r.Nodes())/2 {
+		r.awaitWrites(50)
+	}
+	r.must(r.Kill(nodes...))
 }
 
 // destroy kills nodes, and removes their folders and their platform counters.
 func (r *rig) destroy(nodes ...string) {
-	r.must(r.Kill(nodes...))
+	r.kill(nodes...)
 	for _, name := range nodes {
 		counters, _ := filepath.Glob(filepath.Join(r.Dir, "platform", name+".*"))
 		for _, path := range append(counters, r.NodeDir(name)) {

@@ -115,6 +115,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 	r.must(err)
 	awaitPacks := func(b *badbucket.Bucket) {
 		want := len(b.Packs()) + 2
+		r.awaitWrites(2 << smallPackHeight)
 		r.await("a bucket has more packs", func() bool { return len(b.Packs()) >= want })
 	}
 
@@ -131,6 +132,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 			source, copies[round] = r.export(asItIs)
 			r.admit(admission)
 		} else {
+			r.awaitWrites(2 << smallPackHeight)
 			r.await("the bucket has the value", func() bool {
 				for _, o := range r.standingPacks(buckets["bank2"], done) {
 					if o.Name.First == stored {
