@@ -45,8 +45,11 @@ func Node(ctx context.Context, address string) (net.Conn, error) {
 func dialProxy(ctx context.Context, proxy *url.URL) (net.Conn, error) {
 	switch proxy.Scheme {
 	case "http":
-		// Nothing checks who answers there, so an address that the proxy had earlier will not do.
-		return new(hedge.Dialer).Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+		through := &dialer
+		if proxy.User != nil { // Nothing checks who answers there, so its password must not go to an address that it had earlier.
+			through = new(hedge.Dialer)
+		}
+		return through.Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	case "https":
 		conn, err := dialer.Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")))
 		if err != nil {

@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -19,7 +20,7 @@ const (
 // Dialer opens TCP connections. The standard dialer waits 5 s for a lost lookup, which every later dial of that name
 // joins, and 2 s or more for each dead address of a name. The zero value is ready, and safe for concurrent use.
 //
-// While lookups are silent it dials the addresses that a name had last. So the caller must check who answers.
+// While lookups are silent, or fail in any way, it dials the addresses that a name had last. So the caller must check who answers.
 type Dialer struct {
 	// Tests replace these.
 	lookup  func(ctx context.Context, host string) ([]string, error)
@@ -46,18 +47,24 @@ func (d *Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return connect(ctx, "tcp", address)
 	}
-	addresses, err := d.resolve(ctx, host)
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	addresses, unresolved := d.resolve(ctx, host)
+	if len(addresses) == 0 {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: unresolved}
 	}
-	return Race[net.Conn]{
+	conn, err := Race[net.Conn]{
 		Attempt: func(ctx context.Context, number int) (net.Conn, error) {
 			return connect(ctx, "tcp", net.JoinHostPort(addresses[number], port))
 		},
 		Pause: dialPause, Discard: func(conn net.Conn) { _ = conn.Close() },
 	}.Among(ctx, len(addresses))
+	if err != nil && unresolved != nil {
+		err = fmt.Errorf("%w (that is the last address known, after %s)", err, unresolved.Error())
+	}
+	return conn, err
 }
 
+// resolve returns the latest addresses of a host, also beside the error of a lookup that has failed since. "No such name" is
+// no better evidence than any other failure: a zone that has lapsed, or a resolver with the wrong view, answers that too.
 func (d *Dialer) resolve(ctx context.Context, host string) ([]string, error) {
 	d.mu.Lock()
 	if d.names == nil || len(d.names) > mostNames {

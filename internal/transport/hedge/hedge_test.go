@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -152,4 +153,42 @@ func TestADialOutlastsLostLookupsAndDeadAddresses(t *testing.T) {
 		dial("once that has come", 2*dialPause)
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestANameThatFailsToResolveKeepsItsLastAddress(t *testing.T) {
+	for _, failure := range []*net.DNSError{{Err: "server misbehaving", IsTemporary: true}, {Err: "no such host", IsNotFound: true}, {Err: "connection refused"}} {
+		bubble.Run(t, func(t *testing.T) {
+			answer, live := "192.0.2.1", "192.0.2.1"
+			d := &Dialer{
+				lookup: func(context.Context, string) ([]string, error) {
+					if answer == "" {
+						return nil, failure
+					}
+					return []string{answer}, nil
+				},
+				connect: func(_ context.Context, _, address string) (net.Conn, error) {
+					if address != live+":7001" {
+						return nil, errors.New("nothing listens")
+					}
+					return new(net.TCPConn), nil
+				},
+			}
+			for _, step := range []struct {
+				host, answer, live string
+				connects           bool
+			}{
+				{"node.example", "192.0.2.1", "192.0.2.1", true},
+				{"node.example", "", "192.0.2.1", true},
+				{"other.example", "", "192.0.2.1", false},
+				{"node.example", "", "192.0.2.2", false},
+				{"node.example", "192.0.2.2", "192.0.2.2", true},
+				{"node.example", "", "192.0.2.2", true},
+			} {
+				answer, live = step.answer, step.live
+				if _, err := d.Dial(t.Context(), step.host+":7001"); (err == nil) != step.connects || err != nil && !strings.Contains(err.Error(), failure.Err) {
+					t.Errorf("under %q, %+v gives %v", failure.Err, step, err)
+				}
+			}
+		})
+	}
 }
