@@ -48,9 +48,10 @@ func checkLocalPath(path string) error {
 	return nil
 }
 
-// readFlagsPlainly mends what pflag makes of numbers and lists, in a command and all under it.
+// readFlagsPlainly mends what pflag makes of numbers, lists and repeats, in a command and all under it.
 func readFlagsPlainly(cmd *cobra.Command) {
-	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		_, isList := flag.Value.(pflag.SliceValue)
 		switch kind := flag.Value.Type(); {
 		case kind == "stringArray", kind == "stringSlice" && !slices.Contains(mayBeEmpty, flag.Name):
 			flag.Value = fullList{flag.Value}
@@ -58,10 +59,29 @@ func readFlagsPlainly(cmd *cobra.Command) {
 		case slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, kind):
 			flag.Value = decimal{flag.Value}
 		}
+		if !isList {
+			flag.Value = single{flag.Value, flag}
+		}
+		if flag.DefValue == "0s" { // likewise
+			flag.DefValue = "0"
+		}
 	})
 	for _, child := range cmd.Commands() {
 		readFlagsPlainly(child)
 	}
+}
+
+// single is a value that cannot be given twice, where pflag would keep the last. A switch that is repeated says nothing new, and passes.
+type single struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (s single) Set(text string) error {
+	if s.flag.Changed && (s.Type() != "bool" || text != s.String()) {
+		return fmt.Errorf("--%s is given twice, and takes only one value", s.flag.Name)
+	}
+	return s.Value.Set(text)
 }
 
 // decimal is a number in which a leading zero does not mean octal.

@@ -92,8 +92,8 @@ func markRuns(cmd *cobra.Command, ran *bool) {
 	}
 }
 
-func run() int {
-	a := &app{}
+// root returns the command that holds all others.
+func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tidewater",
 		Short:         "A ledger of bills of lading and letters of credit, run by its members together",
@@ -110,7 +110,12 @@ func run() int {
 	flags.Lookup("input").Hidden = true // only the command that repeats a write needs it
 	root.AddCommand(a.commands()...)
 	readFlagsPlainly(root)
-	ran := false
+	return root
+}
+
+func run() int {
+	a := &app{}
+	root, ran := a.root(), false
 	markRuns(root, &ran)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -16,7 +16,7 @@ type ruleFlags struct {
 	changed  func(flag string) bool
 	count    int
 	moreThan string
-	minimums map[string]int
+	minimums []string
 	lapse    time.Duration
 }
 
@@ -25,7 +25,7 @@ func addRuleFlags(cmd *cobra.Command) *ruleFlags {
 	f := &ruleFlags{changed: flags.Changed}
 	flags.IntVar(&f.count, "count", 0, "need this many yes votes")
 	flags.StringVar(&f.moreThan, "more-than", "", "need yes from more than this `fraction` of the members, such as 2/3")
-	flags.StringToIntVar(&f.minimums, "minimum", nil, "need so many of them from a class, such as `bank=2`; 0 removes a minimum")
+	flags.StringSliceVar(&f.minimums, "minimum", nil, "need so many of them from a class, such as `bank=2`; 0 removes a minimum")
 	flags.DurationVar(&f.lapse, "lapse", 0, "how long a proposal stays open")
 	cmd.MarkFlagsMutuallyExclusive("count", "more-than")
 	return f
@@ -48,9 +48,21 @@ func (f *ruleFlags) applyTo(rule governance.Rule) (governance.Rule, error) {
 		rule.LapseSeconds = int64(f.lapse.Seconds())
 	}
 	minimums := map[governance.Class]int{}
-	maps.Copy(minimums, rule.Minimums)
-	for class, least := range f.minimums {
+	for _, pair := range f.minimums {
+		class, number, _ := strings.Cut(pair, "=")
+		least, err := strconv.Atoi(number)
+		if err != nil {
+			return rule, wrongCall("--minimum: %q is not a class and a number, such as bank=2", pair)
+		}
+		if _, twice := minimums[governance.Class(class)]; twice {
+			return rule, wrongCall("--minimum: %s is given twice, and takes only one value", class)
+		}
 		minimums[governance.Class(class)] = least
+	}
+	for class, least := range rule.Minimums {
+		if _, given := minimums[class]; !given {
+			minimums[class] = least
+		}
 	}
 	maps.DeleteFunc(minimums, func(_ governance.Class, least int) bool { return least == 0 })
 	rule.Minimums = minimums

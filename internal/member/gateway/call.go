@@ -51,6 +51,9 @@ func (c *call) run() (answer any, err error) {
 	if err := c.checkOrigin(c.r); err != nil {
 		return nil, err
 	}
+	if err := checkNoneRepeated(c.r.Header); err != nil {
+		return nil, err
+	}
 	if err := c.identify(); err != nil {
 		return nil, err
 	}

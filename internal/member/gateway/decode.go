@@ -108,6 +108,18 @@ func partsOf(value canonical.Span) iter.Seq2[string, canonical.Span] {
 	}
 }
 
+// singleHeaders take one value each. Of two, the gateway would read the first, and the caller may have meant the last.
+var singleHeaders = []string{"Authorization", "Content-Encoding", "Content-Type", "Last-Event-Id", positionHeader}
+
+func checkNoneRepeated(header http.Header) error {
+	for _, name := range singleHeaders {
+		if values := header[name]; len(values) > 1 && slices.ContainsFunc(values, func(v string) bool { return v != values[0] }) {
+			return malformed("the header %s is given twice, with different values", name)
+		}
+	}
+	return nil
+}
+
 func isEmpty(name string) error {
 	return malformed("%q is empty; give it a value, or leave it out", name)
 }
