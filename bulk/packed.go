@@ -55,6 +55,8 @@ func (p *packer) document(d *document.Document) {
 	packOptional(p, &d.Transport, p.document)
 	packList(p, &d.Lacks, p.text)
 	packList(p, &d.References, p.text)
+	packList(p, &d.Replacements.Old, p.text)
+	packList(p, &d.Replacements.New, p.text)
 	packList(p, &d.Parties, func(party *document.Party) {
 		p.texts((*string)(&party.Role), &party.Name)
 		p.party(&party.OnLedger)

@@ -48,14 +48,17 @@ func (e unfitError) Unwrap() []error { return []error{e.error, ErrUnfit} }
 
 // Complete returns the terms on which the bill would be issued, with all that its document supplies.
 // It asks no node. IssueBill does this itself.
-func (b NewBill) Complete() (NewBill, error) {
+func (b NewBill) Complete() (NewBill, error) { return b.CompleteAmong(document.Replacements{}) }
+
+// CompleteAmong is Complete for one of the new bills of a write that replaces bills. The numbers must be normalized.
+func (b NewBill) CompleteAmong(write document.Replacements) (NewBill, error) {
 	file := cmp.Or(b.File, new(document.Document))
 	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind, (*NewBill).takeHolder, (*NewBill).takeTitle} {
 		if err := step(&b, file); err != nil {
 			return b, cmp.Or(file.Unfit, err)
 		}
 	}
-	if err := cmp.Or(file.Unfit, b.contradictionIn(file)); err != nil {
+	if err := cmp.Or(file.Unfit, b.contradictionIn(file), file.Replacements.Check(b.Number, write)); err != nil {
 		return b, unfitError{err}
 	}
 	return b, nil

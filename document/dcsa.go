@@ -75,6 +75,7 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	if hasForeign && transport.DCSA { // Its issuer may send on either the file or the document, and a bill can commit to only one.
 		request.Unfit = cmp.Or(request.Unfit, fmt.Errorf(`the file has the field %.80q beside its transport document, and no issuance request has that: remove the field, or issue the "document" alone`, foreign))
 	}
+	request.addReplacements(outer)
 	request.addParty(Holder, outer["issueTo"])
 	request.addOwn(outer)
 	if request.Doubt == "" {
@@ -114,7 +115,7 @@ func (d *Document) readCited(whole canonical.Span, o object) error {
 	return nil
 }
 
-// readTerms takes the parties, the kind and the status from DCSA's fields.
+// readTerms takes the parties, the kind, the status and the replacements from DCSA's fields.
 func (d *Document) readTerms(o object) {
 	if kind := o["isToOrder"].Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
 		d.ToOrder = new(kind == 't')
@@ -130,6 +131,7 @@ func (d *Document) readTerms(o object) {
 	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
 		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}
+	d.addReplacements(o)
 }
 
 // textOf returns a string's text, and "" for any other value.

@@ -56,6 +56,9 @@ type Document struct {
 	// They give no number, but the one that is given must agree with them.
 	References []string
 
+	// Replacements are the bills that it says it replaces, and those that replace them.
+	Replacements Replacements
+
 	// Parties are those whom it names as the holder, consignee or endorsee.
 	Parties []Party
 	// Doubt is a field of any JSON file that is not read, and may say something of its consignee or its order.

@@ -116,6 +116,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A node stopped at its start, because it still held its own port](links/port-still-held-after-standing-by.md)
 - [A large call is forwarded twice over a narrow link (open)](links/large-call-is-forwarded-twice.md)
 - [Writes stall while a needed voter's connections keep being reset (open)](links/resets-stall-needed-voter.md)
+- [While lookups failed, one reset of the connections halted the ledger](links/failing-dns-halts-ledger.md)
 
 ## Load
 
@@ -502,6 +503,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)
 - [A saved repeat becomes a wrong call on a full disk](client/cli8-attempt-forgotten-on-full-disk.md)
 - [A feed to a file is refused after a recovery that lost nothing](client/cli8-list-feed-refused-after-recovery.md)
+- [A flag that was given twice kept its last value](client/repeated-flag-keeps-last.md)
 
 ## Trade
 
@@ -587,6 +589,7 @@ Bills, credits, documents and bulk issue.
 - [A forged bill that held the true one got good title](trade/cli7-wrapped-forgery-gets-good-title.md)
 - [A forgery inside a request's own field gets good title with no caveat](trade/doc7-forgery-in-request-field.md)
 - [A request with a field of its own is issued, and then fails against its receipt](trade/doc7-issued-file-fails-own-receipt.md)
+- [A document that replaced a pledged bill was issued, and both were live](trade/replaced-bill-stays-live.md)
 
 ## Governance
 
