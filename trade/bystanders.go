@@ -15,7 +15,7 @@ import (
 // BystandersKey returns the key of the row that names the bystanders of a write, or nil if it can have none.
 func BystandersKey(position uint64, w entry.Write) []byte {
 	firstIssue := w.Op == OpIssueBill && w.Version == 0
-	if KindOf(w.Op) == KindBill && w.Op != OpCertify && !firstIssue || ops[w.Op].fields&hasBills != 0 {
+	if ops[w.Op].parties&thoseOfBills != 0 && !firstIssue {
 		return bystandersKey(position)
 	}
 	return nil
@@ -54,7 +54,7 @@ func EachBystanderIn(row []byte, visit func(member string)) error {
 
 // noteBystander takes a member that has a part in a bill before the write changes it.
 func (s *step) noteBystander(member string) {
-	if member == "" || member == s.Member || !s.roster.Has(governance.RecordedBystanders) {
+	if member == "" || member == s.Member || !s.has(governance.RecordedBystanders) {
 		return
 	}
 	named := false

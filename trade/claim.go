@@ -70,8 +70,8 @@ func readClaim(r *entry.Reader) (c Claim) {
 
 // certify requires that a claim is true. All that it says changes only with the bill's version, so a
 // claim that is false at its version is false for good.
-func (b *Bill) certify(c *Claim) error {
-	switch {
+func (s *step) certify(b *Bill) error {
+	switch c := &s.event.Claim; {
 	case c.Version > b.Version && b.Version == 0:
 		return rules.NotNow(RuleNotFound, "bill %s has not been issued", b.ID)
 	case c.Version > b.Version:

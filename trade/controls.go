@@ -29,13 +29,13 @@ func CheckEvents(lists ...governance.Events) error {
 	return nil
 }
 
-// acts returns the names of all that an event does. One that also moves the bill is a transfer too.
+// acts returns the names of all that an event does, each of which its key must be allowed to write. One that also moves the bill is a transfer too.
 func (e *Event) acts() []string {
-	names := []string{EventName(e.Op)}
-	if (e.Op == OpEndorse || e.Op == OpRelease) && !e.Holder.IsZero() {
+	names, counts := []string{EventName(e.Op)}, ops[e.Op].approval
+	if counts&transferIfMoved != 0 && !e.Holder.IsZero() {
 		names = append(names, EventName(OpTransfer))
 	}
-	if e.Offer.Endorse {
+	if counts&endorseIfTitlePasses != 0 && e.Offer.Endorse {
 		names = append(names, EventName(OpEndorse))
 	}
 	return names
@@ -44,21 +44,20 @@ func (e *Event) acts() []string {
 // guardedAs returns the names under which an event may need approval. Every way in which a holder can pass
 // a bill to another counts as a transfer, or one key could take the way that the member had forgotten.
 func (e *Event) guardedAs() []string {
-	switch {
-	case e.Op == OpOffer, e.Op == OpPaid, e.Op == OpPresent && len(e.Bills) > 0:
-		return append(e.acts(), EventName(OpTransfer))
-	case e.Op == OpSurrenderForPaper:
-		return append(e.acts(), EventName(OpSurrender))
+	names, counts := e.acts(), ops[e.Op].approval
+	if counts&asTransfer != 0 || counts&asTransferIfBills != 0 && len(e.Bills) > 0 {
+		names = append(names, EventName(OpTransfer))
 	}
-	return e.acts()
+	if counts&asSurrender != 0 {
+		names = append(names, EventName(OpSurrender))
+	}
+	return names
 }
 
 // givesTitleOrGoods tells whether an event can part with what a bill is worth, and leave its holder as it is. A demand for
 // transfers covers such an event too. It is not in guardedAs, so that a member which demands
 // approval of the event under its own name can leave that to a key which approves no transfers.
-func (e *Event) givesTitleOrGoods() bool {
-	return e.Op == OpEndorse || e.Op == OpSurrender || e.Op == OpSurrenderForPaper
-}
+func (e *Event) givesTitleOrGoods() bool { return ops[e.Op].approval&coveredByTransfers != 0 }
 
 // demanded returns the names under which a member's controls demand approval of an event.
 func (e *Event) demanded(controls *governance.Controls) []string {

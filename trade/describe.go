@@ -2,6 +2,7 @@ package trade
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -25,71 +26,89 @@ func Describe(w entry.Write) string {
 }
 
 func (e *Event) describe() string {
-	op := &ops[e.Op]
-	subject := fmt.Sprintf("%v %s", op.kind, e.Document)
-	if op.fields&hasDrawing != 0 {
-		subject = fmt.Sprintf("drawing %s of %s", e.Drawing, subject)
+	var text strings.Builder
+	for plain, name := range phrases(ops[e.Op].description) {
+		words, _ := e.words(name)
+		text.WriteString(plain + words)
 	}
-	var transferred string
-	if !e.Holder.IsZero() {
-		transferred = ", and transfer it to " + e.Holder.String()
+	return text.String()
+}
+
+// phrases yields each run of plain text in a description, with the name in braces that follows it, if any.
+func phrases(description string) iter.Seq2[string, string] {
+	return func(yield func(plain, name string) bool) {
+		for part := range strings.SplitSeq(description, "}") {
+			if plain, name, _ := strings.Cut(part, "{"); !yield(plain, name) {
+				return
+			}
+		}
 	}
+}
+
+func knowsAllWords(description string) bool {
+	for _, name := range phrases(description) {
+		if _, known := new(Event).words(name); !known {
+			return false
+		}
+	}
+	return true
+}
+
+// words returns what a name in a description stands for.
+func (e *Event) words(name string) (_ string, known bool) {
 	title := Bill{Straight: e.Straight, Endorsee: e.Endorsee, Named: e.Named}
-	switch e.Op {
-	case OpIssueBill:
-		return fmt.Sprintf("issue %s to %v: %s", subject, e.Holder, title.Title())
-	case OpTransfer:
-		return fmt.Sprintf("transfer %s to %v", subject, e.Holder)
-	case OpEndorse:
-		if e.Endorsee.IsZero() {
-			return "endorse " + subject + " in blank" + transferred
-		}
-		return "endorse " + subject + " " + strings.TrimPrefix(title.Title(), "endorsed ") + transferred
-	case OpSurrender:
-		if e.ForAmendment {
-			return "surrender " + subject + " for amendment"
-		}
-		return "surrender " + subject + " for delivery"
-	case OpSurrenderForPaper:
-		return "surrender " + subject + " for a switch to paper"
-	case OpOffer:
-		return fmt.Sprintf("offer %s %s, for %s", subject, e.Offer.words(), entry.DescribeDuration(time.Duration(e.LapseMillis)*time.Millisecond))
-	case OpTake:
-		if e.Holder.IsZero() {
-			return "take the offer of " + subject + ", which stays with its holder until that says it has been paid"
-		}
-		return fmt.Sprintf("take %s, which passes to %v", subject, e.Holder)
-	case OpDecline, OpRetract:
-		return op.name + " the offer of " + subject
-	case OpPaid:
-		return fmt.Sprintf("say that %s has been paid for, so that it passes to %v", subject, e.Holder)
-	case OpUnwind:
-		return "agree to unwind the offer of " + subject + ", which ends once both sides have"
-	case OpAcceptSurrender, OpRejectSurrender:
-		return fmt.Sprintf("%s the surrender of %s by %s", op.name, subject, e.Surrenderer)
-	case OpNoteBill, OpNoteCredit:
-		return "add a note to " + subject
-	case OpCertify:
-		return "certify that " + e.Claim.Summary(e.Document)
-	case OpIssueCredit:
-		return fmt.Sprintf("issue %s in favour of %v, with a cap of %v and expiry %v", subject, e.Beneficiary, e.Cap, e.Expiry) + e.describeBanks()
-	case OpAmend:
-		return fmt.Sprintf("propose to amend %s, with a cap of %v and expiry %v", subject, e.Cap, e.Expiry)
-	case OpCancel:
-		return "propose to cancel " + subject
-	case OpAcceptAmendment, OpRejectAmendment:
-		return op.name + " the pending amendment or cancellation of " + subject
-	case OpPresent:
-		return fmt.Sprintf("present %s for %v%s", subject, e.Share, describeBills(e.Bills))
-	case OpFileInstruction:
-		return fmt.Sprintf("file %s, which does nothing until a second key approves it: %s", subject, describeFiled(e.Filed))
-	case OpPutRecord:
-		if e.Shared {
-			return fmt.Sprintf("put record %q (%d bytes), as one that any member may write", e.Document, len(e.Value))
-		}
-		return fmt.Sprintf("put record %q (%d bytes)", e.Document, len(e.Value))
+	switch name {
+	case "":
+		return "", true
+	case "subject":
+		return e.subject(), true
+	case "holder":
+		return e.Holder.String(), true
+	case "transfer":
+		return either(e.Holder.IsZero(), "", ", and transfer it to "+e.Holder.String()), true
+	case "title":
+		return title.Title(), true
+	case "endorsement":
+		return either(e.Endorsee.IsZero(), "in blank", strings.TrimPrefix(title.Title(), "endorsed ")), true
+	case "purpose":
+		return either(e.ForAmendment, "amendment", "delivery"), true
+	case "surrenderer":
+		return e.Surrenderer, true
+	case "claim":
+		return e.Claim.Summary(e.Document), true
+	case "offer":
+		return e.Offer.words() + ", for " + entry.DescribeDuration(time.Duration(e.LapseMillis)*time.Millisecond), true
+	case "taken":
+		return either(e.Holder.IsZero(), "the offer of "+e.subject()+", which stays with its holder until that says it has been paid",
+			e.subject()+", which passes to "+e.Holder.String()), true
+	case "beneficiary":
+		return e.Beneficiary.String(), true
+	case "limits":
+		return fmt.Sprintf("a cap of %v and expiry %v", e.Cap, e.Expiry), true
+	case "banks":
+		return e.describeBanks(), true
+	case "share":
+		return e.Share.String(), true
+	case "bills":
+		return describeBills(e.Bills), true
+	case "filed":
+		return describeFiled(e.Filed), true
+	case "record":
+		return fmt.Sprintf("record %q (%d bytes)", e.Document, len(e.Value)) + either(e.Shared, ", as one that any member may write", ""), true
 	}
-	return op.name + " " + subject + transferred + describeBills(e.Bills)
+	return "", false
+}
+
+func (e *Event) subject() string {
+	subject := fmt.Sprintf("%v %s", KindOf(e.Op), e.Document)
+	return either(ops[e.Op].fields&hasDrawing != 0, "drawing "+e.Drawing+" of "+subject, subject)
+}
+
+func either(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
 }
 
 // describeBanks leaves no bank out, since whoever approves a credit goes by these words, and those banks may honour under it.

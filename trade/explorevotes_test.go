@@ -55,7 +55,7 @@ func (x *explorer) savedAfterVotes(n *node) *big.Int {
 		}
 		_, ok := tryWidened(*at, m)
 		for _, after := range honoured {
-			if !ok && followsHonour(m.Op) { // it names no version, so its bytes are the same
+			if !ok && (ops[m.Op].traits&followsHonour != 0) { // it names no version, so its bytes are the same
 				_, ok = tryWidened(*after, m)
 			}
 		}

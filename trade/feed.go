@@ -14,7 +14,7 @@ func Mentions(member string, w entry.Write) (mentioned bool) {
 }
 
 func eachMentioned(w entry.Write, visit func(member string)) {
-	if kind := KindOf(w.Op); kind != KindBill && kind != KindCredit {
+	if ops[w.Op].parties&thoseNamed == 0 {
 		return
 	}
 	var e Event
@@ -59,7 +59,7 @@ func Concerns(member string, w entry.Write, get func(key []byte) ([]byte, error)
 
 // EachConcerned visits, perhaps more than once, every member for which Concerns is true.
 func EachConcerned(w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
-	if eachMentioned(w, visit); KindOf(w.Op) != KindCredit {
+	if eachMentioned(w, visit); ops[w.Op].parties&thoseOfCredit == 0 {
 		return nil
 	}
 	value, err := get(CreditKey(w.Document))
@@ -77,9 +77,9 @@ func EachConcerned(w entry.Write, get func(key []byte) ([]byte, error), visit fu
 func (s *step) concern(member string) { s.sketcher.Concern(s.roster.SetOf(member)) }
 
 func (s *step) concernMentioned() {
-	if !s.roster.Has(governance.RecordedBystanders) { // Only a Witness can tell the bystanders.
+	if !s.has(governance.RecordedBystanders) { // Only a Witness can tell the bystanders.
 		s.sketcher.Concern(rules.Others)
-	} else if kind := KindOf(s.write.Op); kind == KindBill || kind == KindCredit {
+	} else if s.op().parties&thoseNamed != 0 {
 		s.event.eachMentioned(s.concern)
 	}
 }

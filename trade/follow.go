@@ -9,13 +9,16 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
+// followed are the features under which a saved write is followed. Its receipt does not say which version saved it, so these must allow
+// all that any version has. StrictTrade is left out, since it only forbids, and no version changes a Claim in another way.
+var followed = map[governance.Feature]bool{}
+
 // Follow changes a bill as a saved write has, for a reader that has the bill's receipts and no state. It begins with the zero Bill
 // and an issue, and then takes each event that used up a version, in order. It keeps the ID, and all that is in a Claim.
 //
 // It runs the rules that change a bill. It leaves out those that need the roster or a credit, which the nodes have applied.
 func (b *Bill) Follow(member string, at entry.Time, w entry.Write) (err error) {
-	// Version 1 allows the most, and no version changes a Claim in another way.
-	s := step{sketcher: new(rules.Sketcher), roster: &governance.Roster{ApplyVersion: 1}, write: &w, saved: true}
+	s := step{sketcher: new(rules.Sketcher), write: &w, saved: true}
 	e := &s.event
 	if err := e.parse(&w); err != nil {
 		return err
@@ -33,15 +36,8 @@ func (b *Bill) Follow(member string, at entry.Time, w entry.Write) (err error) {
 		return fmt.Errorf("it is to %s, which does not change bill %s", e.describe(), b.ID)
 	case version != b.Version && e.Op != OpIssueBill:
 		return fmt.Errorf("it builds on version %d of bill %s, and the events before it lead to version %d", version, b.ID, b.Version)
-	case e.Op == OpPresent:
-		b.lock(e.Document, e.Drawing)
-	case KindOf(e.Op) == KindCredit:
-		if b.lock("", ""); e.Op == OpHonour {
-			err = s.payFor(b, nil)
-		}
-	default:
-		err = s.changeBill(b)
 	}
+	err = s.changeBill(b)
 	b.Version = version + 1
 	return err
 }

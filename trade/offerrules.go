@@ -37,40 +37,58 @@ func (s *step) offer(b *Bill) error {
 	return s.checkNamed(false, b.newTo(e.Offer.To))
 }
 
-// answerOffer applies an event that follows an offer. Either side may clear one that has lapsed from the bill, and so from the lists.
-func (s *step) answerOffer(b *Bill) (err error) {
-	op, o := s.event.Op, &b.Offer
-	byHolder, byRecipient := s.Member == b.Holder.Member, s.Member == o.To.Member
-	switch {
-	case o.IsZero():
-		return b.refuse(RuleWrongState, "the bill is not on offer")
-	case (op == OpRetract || op == OpPaid) && !byHolder:
-		return b.refuse(RuleNotHolder, "only the holder may retract its offer, or say that it has been paid")
-	case (op == OpTake || op == OpDecline) && !byRecipient, !byHolder && !byRecipient:
-		return b.refuse(RuleNotRecipient, "the bill is not offered to "+s.Member)
-	}
-	if op == OpRetract || op == OpDecline {
-		if o.Taken || o.AgainstPayment && op == OpRetract {
-			err = s.untilLapse(b, RuleOfferBinds, "an offer against payment binds its holder, and a recipient that has taken it, until it lapses or the other side agrees")
+// onOffer is the rule of an event that follows an offer, by a side that may write it.
+func onOffer(answer func(*step, *Bill) error) rule {
+	return onBill(func(s *step, b *Bill) error {
+		op := s.event.Op
+		byHolder, byRecipient := s.Member == b.Holder.Member, s.Member == b.Offer.To.Member
+		switch {
+		case b.Offer.IsZero():
+			return b.refuse(RuleWrongState, "the bill is not on offer")
+		case (op == OpRetract || op == OpPaid) && !byHolder:
+			return b.refuse(RuleNotHolder, "only the holder may retract its offer, or say that it has been paid")
+		case (op == OpTake || op == OpDecline) && !byRecipient, !byHolder && !byRecipient:
+			return b.refuse(RuleNotRecipient, "the bill is not offered to "+s.Member)
 		}
-		b.Offer = Offer{}
+		return answer(s, b)
+	})
+}
+
+// endOffer retracts or declines an offer. Either side may clear one that has lapsed from the bill, and so from the lists.
+func (s *step) endOffer(b *Bill) (err error) {
+	if o := &b.Offer; o.Taken || o.AgainstPayment && s.event.Op == OpRetract {
+		err = s.untilLapse(b, RuleOfferBinds, "an offer against payment binds its holder, and a recipient that has taken it, until it lapses or the other side agrees")
+	}
+	b.Offer = Offer{}
+	return err
+}
+
+func (s *step) checkUnlapsed(b *Bill) error {
+	if s.sketcher.IsAfter(b.Offer.Until) {
+		return b.refuse(RuleLapsed, "the offer has lapsed")
+	}
+	return nil
+}
+
+func (s *step) checkTaken(b *Bill) error {
+	if err := s.checkUnlapsed(b); err != nil || b.Offer.Taken {
 		return err
 	}
-	switch {
-	case s.sketcher.IsAfter(o.Until):
-		return b.refuse(RuleLapsed, "the offer has lapsed")
-	case op == OpTake:
-		return s.take(b)
-	case !o.Taken:
-		return b.refuse(RuleWrongState, "only an offer against payment that has been taken can be paid or unwound")
-	case op == OpPaid:
-		return b.handOver(s.event.Holder)
+	return b.refuse(RuleWrongState, "only an offer against payment that has been taken can be paid or unwound")
+}
+
+func (s *step) paid(b *Bill) error {
+	if err := s.checkTaken(b); err != nil {
+		return err
 	}
-	return b.unwind(byHolder, byRecipient)
+	return b.handOver(s.event.Holder)
 }
 
 func (s *step) take(b *Bill) error {
 	o := &b.Offer
+	if err := s.checkUnlapsed(b); err != nil {
+		return err
+	}
 	if err := s.checkNamed(false, b.newTo(o.To)); err != nil {
 		return err
 	}
@@ -100,8 +118,12 @@ func (b *Bill) handOver(named Party) error {
 	return nil
 }
 
-func (b *Bill) unwind(byHolder, byRecipient bool) error {
+func (s *step) unwind(b *Bill) error {
+	if err := s.checkTaken(b); err != nil {
+		return err
+	}
 	o := &b.Offer
+	byHolder, byRecipient := s.Member == b.Holder.Member, s.Member == o.To.Member
 	if byHolder && o.HolderUnwinds || byRecipient && o.RecipientUnwinds {
 		return b.refuse(RuleWrongState, "this side has agreed to unwind the offer already, and the other side must too")
 	}

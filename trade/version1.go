@@ -54,7 +54,7 @@ func CheckVersion1Faults(rows rules.Rows, c rules.Context, roster *governance.Ro
 	if !s.version1() {
 		return nil
 	}
-	s.roster = &governance.Roster{ApplyVersion: 2}
+	s.roster = &governance.Roster{ApplyVersion: governance.StrictTrade.Version()}
 	if err := s.changeBill(&b); err != nil {
 		return rules.NotNow(RuleVersion1Fault, "%v", err)
 	}

@@ -7,7 +7,7 @@ import (
 
 // Version 4 has holes in dual control, and its entries must go on replaying. What differs from version 5 is here, and in successor.go.
 
-func (s *step) beforeVersion5() bool { return !s.roster.Has(governance.StrictControls) }
+func (s *step) beforeVersion5() bool { return !s.has(governance.StrictControls) }
 
 // fromVersion5 returns a denial that version 4 lacks. Under that version it is only the leader's objection. It must
 // not be final, since a leader of an earlier release would save the write.

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -20,14 +19,14 @@ import (
 func (a *app) billCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bill", Short: "Issue, pass on and look up bills of lading", Long: "A bill's ID is CARRIER/NUMBER, such as shipper1/TWL-2027-000117."}
 
-	transfer := a.event(trade.OpTransfer, "transfer ID --to HOLDER", "Give a bill that you hold to a new holder")
+	transfer := a.event(trade.OpTransfer, "transfer ID --to HOLDER")
 	transfer.partyFlag(&transfer.action.Holder, "to", "the new holder")
 	require(transfer.Command, "to")
 
-	release := a.event(trade.OpRelease, "release ID", "End your pledge of a bill")
+	release := a.event(trade.OpRelease, "release ID")
 	release.partyFlag(&release.action.Holder, "to", "also transfer it to this holder")
 
-	surrender := a.event(trade.OpSurrender, "surrender ID", "Hand a bill back to its carrier")
+	surrender := a.event(trade.OpSurrender, "surrender ID")
 	purpose := surrender.Flags().String("for", "delivery", "delivery of the goods, amendment of the bill, or paper to take its place")
 	surrender.complete = func([]string) error {
 		switch *purpose {
@@ -43,17 +42,15 @@ func (a *app) billCommand() *cobra.Command {
 	}
 
 	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command,
-		a.event(trade.OpPledge, "pledge ID", "Take a bill that your bank holds as security").Command,
-		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished, void or on-paper").Command,
-		a.event(trade.OpRejectSurrender, "reject ID", "Reject the surrender of your bill, which makes it active again").Command,
-		a.event(trade.OpCertify, "certify ID --receipt FILE", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued").Command,
-		a.noteCommand(trade.OpNoteBill), a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
+		a.event(trade.OpCertify, "certify ID --receipt FILE").Command,
+		a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
 	cmd.AddCommand(a.offerCommands()...)
+	cmd.AddCommand(a.plainCommands(trade.KindBill)...)
 	return cmd
 }
 
 func (a *app) endorseCommand() *cobra.Command {
-	e := a.event(trade.OpEndorse, "endorse ID (--to ENDORSEE | --blank)", "Pass on the title to a to-order bill that you hold")
+	e := a.event(trade.OpEndorse, "endorse ID (--to ENDORSEE | --blank)")
 	e.partyFlag(&e.action.Endorsee, "to", "the endorsee, who may endorse it further")
 	e.Flags().BoolVar(&e.action.Named, "named", false, "to the endorsee alone and not to its order, which ends the chain")
 	e.Flags().BoolVar(&e.action.Blank, "blank", false, "in blank: whoever holds it has the title")
@@ -71,13 +68,6 @@ func (a *app) endorseCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return e.Command
-}
-
-func (a *app) noteCommand(op entry.Op) *cobra.Command {
-	e := a.event(op, "note ID --file FILE", fmt.Sprintf("Anchor a document, such as cover or a claim, in a %v's history", trade.KindOf(op)))
-	e.fileFlag("the document")
-	require(e.Command, "file")
 	return e.Command
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func (a *app) billIssueCommand() *cobra.Command {
-	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from MANIFEST-FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
+	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from MANIFEST-FOLDER-OR-JSONL) --holder HOLDER")
 	e.Args, e.read = cobra.NoArgs, bulk.ReadWhole
 	e.Long = `Issue a bill, or many, as their carrier. A whole DCSA transport document supplies its own number, and its title
 if it names the member that has that. Otherwise give --number, and one of --consignee, --endorsee and --blank.

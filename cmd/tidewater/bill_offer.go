@@ -12,7 +12,7 @@ import (
 )
 
 func (a *app) offerCommands() []*cobra.Command {
-	offer := a.event(trade.OpOffer, "offer ID --to RECIPIENT", "Lock a bill that you hold, for another party to take")
+	offer := a.event(trade.OpOffer, "offer ID --to RECIPIENT")
 	terms := &offer.action.Offer
 	offer.partyFlag(&terms.To, "to", "who may take it")
 	require(offer.Command, "to")
@@ -26,16 +26,10 @@ func (a *app) offerCommands() []*cobra.Command {
 		client.LapsingAfter(*lasts)(&offer.action)
 		return nil
 	}
-	take := a.event(trade.OpTake, "take ID", "Take a bill that is offered to you; against payment, this binds you until the offer lapses")
+	take := a.event(trade.OpTake, "take ID")
 	possessionFlag(offer, "--endorse to pass the title too, or --possession-only")
 	possessionFlag(take, "--possession-only, or decline the offer")
-	return []*cobra.Command{
-		offer.Command, take.Command,
-		a.event(trade.OpDecline, "decline ID", "Turn down a bill that is offered to you").Command,
-		a.event(trade.OpRetract, "retract ID", "Take back your offer of a bill, unless it is against payment").Command,
-		a.event(trade.OpPaid, "paid ID", "Say that you have been paid, which gives the bill to the party that has taken your offer").Command,
-		a.event(trade.OpUnwind, "unwind ID", "Agree to end an offer against payment that has been taken; both sides must").Command,
-	}
+	return []*cobra.Command{offer.Command, take.Command}
 }
 
 // possessionFlag adds --possession-only, and a hint to the error that its lack can cause.

@@ -22,32 +22,14 @@ func (a *app) creditCommand() *cobra.Command {
 		Long: "A credit's ID is BANK/NUMBER, such as bank1/LC-2027-0042. Amounts never reach the ledger, which counts in\n" +
 			"shares of the credit's original amount. So a command that takes an --amount takes the --original too.",
 	}
-	refuse := a.drawingEvent(trade.OpRefuse, "Refuse a drawing as discrepant; it can still be honoured or withdrawn")
-	refuse.fileFlag("the notice of refusal")
-	dispute := a.drawingEvent(trade.OpDispute, "Object to a drawing that another bank has honoured under your credit")
-	dispute.fileFlag("your notice")
-	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), refuse.Command, dispute.Command,
-		a.drawingEvent(trade.OpReimburse, "Record that you have repaid the bank that honoured a drawing").Command,
-		a.drawingEvent(trade.OpWithdraw, "Take back your drawing, or as the issuer return a refused one, which unlocks its bills").Command,
-		a.drawingEvent(trade.OpSettle, "Record that you have paid a drawing that you honoured").Command,
-		a.event(trade.OpAdvise, "advise ID", "Record that your bank has advised a credit").Command,
-		a.event(trade.OpConfirm, "confirm ID", "Add your bank's undertaking to a credit").Command,
-		a.event(trade.OpCancel, "cancel ID", "Propose to cancel your credit").Command,
-		a.event(trade.OpAcceptAmendment, "accept ID", "Agree to the pending amendment or cancellation").Command,
-		a.event(trade.OpRejectAmendment, "reject ID", "Reject the pending amendment or cancellation").Command,
-		a.event(trade.OpClose, "close ID", "Close your credit, once it has expired and has no open drawing").Command,
-		a.noteCommand(trade.OpNoteCredit), a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
+	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(),
+		a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
+	cmd.AddCommand(a.plainCommands(trade.KindCredit)...)
 	return cmd
 }
 
-func (a *app) drawingEvent(op entry.Op, short string) *event {
-	e := a.event(op, trade.OpName(op)+" ID", short)
-	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "the drawing's `number` (default: the only one that fits)")
-	return e
-}
-
 func (a *app) honourCommand() *cobra.Command {
-	e := a.drawingEvent(trade.OpHonour, "Take up a drawing, or waive its discrepancies, and become the holder of its bills")
+	e := a.event(trade.OpHonour, "honour ID")
 	e.Aliases = []string{"honor", "waive"}
 	amounts := e.amountFlags("honour it only if it is for this much")
 	e.complete = func([]string) error {
@@ -84,7 +66,7 @@ func (x *expiry) Set(text string) error {
 }
 
 func (a *app) creditIssueCommand() *cobra.Command {
-	e := a.event(trade.OpIssueCredit, "issue --file TERMS --number NUMBER --beneficiary PARTY --expiry DATE", "Open a credit, as its issuing bank")
+	e := a.event(trade.OpIssueCredit, "issue --file TERMS --number NUMBER --beneficiary PARTY --expiry DATE")
 	e.Args = cobra.NoArgs
 	flags := e.Flags()
 	e.fileFlag("its terms, with the amount, such as an MT700")
@@ -129,7 +111,7 @@ func (e *event) amountFlags(what string) func() (amount, original string) {
 func (e *event) hasAmount() bool { return e.Flags().Changed("amount") || e.Flags().Changed("percent") }
 
 func (a *app) amendCommand() *cobra.Command {
-	e := a.event(trade.OpAmend, "amend ID --file TERMS", "Propose new terms for your credit; the old ones bind until it is accepted")
+	e := a.event(trade.OpAmend, "amend ID --file TERMS")
 	e.fileFlag("the new terms")
 	require(e.Command, "file")
 	e.expiryFlag("the new expiry")
@@ -149,7 +131,7 @@ func (a *app) amendCommand() *cobra.Command {
 }
 
 func (a *app) presentCommand() *cobra.Command {
-	e := a.event(trade.OpPresent, "present ID --bill BILL (--amount X --original Y | --percent P)", "Draw on a credit, which locks the bills that you present")
+	e := a.event(trade.OpPresent, "present ID --bill BILL (--amount X --original Y | --percent P)")
 	bills := e.Flags().StringArray("bill", nil, "the `ID` of a bill that you hold; repeat the flag for more")
 	versions := e.Flags().UintSlice("bill-versions", nil, "present the bills only at these `versions`, in their order, such as 3,1")
 	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "a `number` for the drawing that is new to the credit (default: a random one)")

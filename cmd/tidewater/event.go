@@ -48,8 +48,8 @@ type eventResult struct {
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
-func (a *app) event(op entry.Op, use, short string) *event {
-	e := &event{app: a, read: document.Read, Command: &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}}
+func (a *app) event(op entry.Op, use string) *event {
+	e := &event{app: a, read: document.Read, Command: &cobra.Command{Use: use, Short: trade.Define(op).Help, Args: cobra.ExactArgs(1)}}
 	e.action.Op = op
 	flags := e.Flags()
 	flags.Uint64Var(&e.action.Version, "version", 0, "save it only if the document is at this version")
@@ -58,6 +58,9 @@ func (a *app) event(op entry.Op, use, short string) *event {
 	e.MarkFlagsMutuallyExclusive("version", "ref")
 	if kind := trade.KindOf(op); kind == trade.KindBill || kind == trade.KindCredit {
 		flags.StringVar(&e.inNameOf, "in-name-of", "", "act for this `member`, which has left, and whose successor you are")
+	}
+	if trade.ActsOnDrawing(op) {
+		flags.StringVar(&e.action.Drawing, "drawing", "", "the drawing's `number` (default: the only one that fits)")
 	}
 	flags.StringVar(&e.attempt, "attempt", "", "commands that give one `name` build on the version that the first of them read")
 	flags.Lookup("attempt").Hidden = true // only the command that repeats a write needs it
@@ -79,6 +82,25 @@ func (a *app) event(op entry.Op, use, short string) *event {
 		})
 	}
 	return e
+}
+
+// plainCommands returns the commands for the events of a kind that take no input of their own.
+func (a *app) plainCommands(kind trade.Kind) (commands []*cobra.Command) {
+	for _, d := range trade.Definitions() {
+		if d.Kind != kind || d.Input == trade.OwnInput {
+			continue
+		}
+		e := a.event(d.Op, d.Verb+" ID")
+		if d.Input == trade.NoticeInput {
+			e.fileFlag("your notice")
+		} else if d.Input == trade.FileInput {
+			e.Use += " --file FILE"
+			e.fileFlag("the document")
+			require(e.Command, "file")
+		}
+		commands = append(commands, e.Command)
+	}
+	return commands
 }
 
 // partyFlag adds a flag that takes MEMBER or MEMBER:CUSTOMER.

@@ -18,14 +18,13 @@ func (a *app) instructionCommand() *cobra.Command {
 		Short: "List, approve and cancel the writes that wait for a second key",
 		Long:  "An instruction is a write that one of your keys has filed, because 'tidewater member controls' demands a second key's approval of it.",
 	}
-	cmd.AddCommand(a.instructionListCommand(), a.instructionShowCommand(), a.approveCommand(), a.historyCommand(trade.KindInstruction),
-		a.event(trade.OpCancelInstruction, "cancel ID", "End an instruction, so that nobody can approve it").Command,
-		a.event(trade.OpFileInstruction, "renew ID", "File an instruction again, after it was cancelled or its key was revoked").Command)
+	cmd.AddCommand(a.instructionListCommand(), a.instructionShowCommand(), a.approveCommand(), a.historyCommand(trade.KindInstruction))
+	cmd.AddCommand(a.plainCommands(trade.KindInstruction)...)
 	return cmd
 }
 
 func (a *app) approveCommand() *cobra.Command {
-	e := a.event(trade.OpApprove, "approve ID", "Save the write that another key has filed")
+	e := a.event(trade.OpApprove, "approve ID")
 	e.fileFlag("approve only if the write commits to this document")
 	path := e.Flags().String("prepare", "", "save nothing, and write a draft to this `file`, for an approving key that is offline: see 'tidewater draft'")
 	key := e.Flags().Uint32("key", 0, "the `number` of the key that will sign that draft")

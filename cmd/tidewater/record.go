@@ -19,7 +19,7 @@ func (a *app) recordCommand() *cobra.Command {
 }
 
 func (a *app) recordPutCommand() *cobra.Command {
-	e := a.event(trade.OpPutRecord, "put KEY (VALUE | --value-file FILE)", "Set a record, of up to 64,000 bytes")
+	e := a.event(trade.OpPutRecord, "put KEY (VALUE | --value-file FILE)")
 	e.Long = "Set a record, of up to 64,000 bytes, which every member and auditor can read for ever.\n" +
 		"With --version it is a compare-and-set, and --version 0 means that the record must be new."
 	e.Args = cobra.RangeArgs(1, 2)

@@ -7,17 +7,6 @@ import (
 
 func billRoutes() []*route {
 	return []*route{
-		event[NewBill](trade.OpIssueBill, "issueBill", "Issue a bill of lading. Repeating it returns the first receipt."),
-		event[Transfer](trade.OpTransfer, "transferBill", "Give a bill to a new holder."),
-		event[Endorsement](trade.OpEndorse, "endorseBill", "Pass the title to a to-order bill."),
-		event[Versioned](trade.OpPledge, "pledgeBill", "Pledge a bill to your bank, which holds it."),
-		event[Release](trade.OpRelease, "releaseBill", "End a pledge."),
-		event[Surrender](trade.OpSurrender, "surrenderBill", "Hand a bill back to its carrier."),
-		event[Versioned](trade.OpSurrenderForPaper, "surrenderForPaper", "Hand a bill back to its carrier, for a paper bill to take its place."),
-		event[Versioned](trade.OpAcceptSurrender, "acceptSurrender", "Make a surrendered bill accomplished, void or on-paper."),
-		event[Versioned](trade.OpRejectSurrender, "rejectSurrender", "Make a surrendered bill active again."),
-		event[Note](trade.OpNoteBill, "noteBill", "Anchor a file in a bill's history."),
-		event[Certification](trade.OpCertify, "certifyBill", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued."),
 		get("/v1/bills/show", "showBill", "Read a bill.", func(c *call, in *documentQuery) (*client.Bill, error) {
 			return c.Client.Bill(c.ctx, in.read(), in.ID)
 		}),

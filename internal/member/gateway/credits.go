@@ -11,22 +11,6 @@ import (
 
 func creditRoutes() []*route {
 	return []*route{
-		event[NewCredit](trade.OpIssueCredit, "issueCredit", "Open a letter of credit. Repeating it returns the first receipt."),
-		event[Versioned](trade.OpAdvise, "adviseCredit", "Record that your bank has advised a credit."),
-		event[Versioned](trade.OpConfirm, "confirmCredit", "Add your bank's undertaking to a credit."),
-		event[NewTerms](trade.OpAmend, "amendCredit", "Propose new terms. The old ones bind until they are accepted."),
-		event[Versioned](trade.OpCancel, "cancelCredit", "Propose to cancel your credit."),
-		event[Versioned](trade.OpAcceptAmendment, "acceptAmendment", "Agree to the pending amendment or cancellation."),
-		event[Versioned](trade.OpRejectAmendment, "rejectAmendment", "Reject the pending amendment or cancellation."),
-		event[Presentation](trade.OpPresent, "presentDrawing", "Draw on a credit, which locks the bills that you present."),
-		event[Honour](trade.OpHonour, "honourDrawing", "Take up a drawing, or waive its discrepancies, and become the holder of its bills."),
-		event[Refusal](trade.OpRefuse, "refuseDrawing", "Refuse a drawing as discrepant."),
-		event[OfDrawing](trade.OpWithdraw, "withdrawDrawing", "Take back your drawing, or as the issuer return a refused one, which unlocks its bills."),
-		event[OfDrawing](trade.OpSettle, "settleDrawing", "Record that you have paid a drawing that you honoured."),
-		event[OfDrawing](trade.OpReimburse, "reimburseDrawing", "Record that you have repaid the bank that honoured a drawing."),
-		event[Refusal](trade.OpDispute, "disputeDrawing", "Object to a drawing that another bank has honoured."),
-		event[Versioned](trade.OpClose, "closeCredit", "Close your credit, once it has expired and has no open drawing."),
-		event[Note](trade.OpNoteCredit, "noteCredit", "Anchor a file in a credit's history."),
 		get("/v1/credits/show", "showCredit", "Read a credit.", func(c *call, in *documentQuery) (*client.Credit, error) {
 			return c.Client.Credit(c.ctx, in.read(), in.ID)
 		}),

@@ -35,6 +35,7 @@ func TestGateway(t *testing.T) {
 		w.dualControl(t)
 		w.offers(t)
 		w.stepsAndEvidence(t)
+		w.forms(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)

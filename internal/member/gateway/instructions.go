@@ -14,9 +14,6 @@ func instructionRoutes() []*route {
 			return c.Client.Instruction(c.ctx, in.read(), in.ID)
 		}),
 		history(trade.KindInstruction, "instructionHistory"),
-		event[InstructionApproval](trade.OpApprove, "approveInstruction", "Save the write that another key has filed. The answer is that write's."),
-		event[OfInstruction](trade.OpCancelInstruction, "cancelInstruction", "End an instruction, so that nobody can approve it."),
-		event[OfInstruction](trade.OpFileInstruction, "renewInstruction", "File an instruction again, after it was cancelled or its key was revoked."),
 	}
 }
 

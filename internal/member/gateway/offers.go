@@ -7,17 +7,6 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-func offerRoutes() []*route {
-	return []*route{
-		event[NewOffer](trade.OpOffer, "offerBill", "Lock a bill that you hold, for another party to take."),
-		event[Taking](trade.OpTake, "takeBill", "Take a bill that is offered to you. Against payment, this only binds you until the offer lapses."),
-		event[Versioned](trade.OpDecline, "declineOffer", "Turn down a bill that is offered to you."),
-		event[Versioned](trade.OpRetract, "retractOffer", "Take back your offer of a bill, unless it is against payment."),
-		event[Versioned](trade.OpPaid, "billPaid", "Say that you have been paid, which gives the bill to the party that has taken your offer."),
-		event[Versioned](trade.OpUnwind, "unwindOffer", "Agree to end an offer against payment that has been taken. Both sides must."),
-	}
-}
-
 // NewOffer offers a bill.
 type NewOffer struct {
 	Versioned

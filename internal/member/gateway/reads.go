@@ -19,6 +19,7 @@ func readRoutes() []*route {
 		list(trade.Awaiting, "awaiting", "listAwaiting", "Read a page of the bills, credits and drawings that wait for a member to act."),
 		get("/v1/lists/purchases", "listPurchases", "Read the bills whose offers your member has taken, and that wait for its payment.", (*call).purchases).on(pageLane),
 		get("/v1/lists/issued", "listIssued", "Read a page of the bills that a carrier has issued, in every state.", (*call).issued).on(pageLane),
+		get("/v1/forms", "listForms", "Describe the request of every event, for a program that draws forms.", (*call).forms).locally(),
 		get("/v1/steps", "listSteps", "Ask the rules which events of a document your token could write now.", (*call).steps).on(pageLane).withSigner(),
 		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt).on(receiptLane),
 		get("/v1/proofs/anchor", "getAnchor", "Fetch and verify the newest checkpoint.", func(c *call, _ *struct{}) (*receipt.Anchor, error) {

@@ -7,7 +7,6 @@ import (
 
 func recordRoutes() []*route {
 	return []*route{
-		event[NewValue](trade.OpPutRecord, "putRecord", "Set a record, whose value every member can read."),
 		get("/v1/records/show", "showRecord", "Read a record's latest value, in base64.", func(c *call, in *documentQuery) (*client.Record, error) {
 			return c.Client.Record(c.ctx, in.read(), in.ID)
 		}),

@@ -86,7 +86,7 @@ func (c *call) try(a *client.Action) (Step, error) {
 	return step, nil
 }
 
-func stepName(op entry.Op) string { return trade.KindOf(op).String() + "." + verbOf(op) }
+func stepName(op entry.Op) string { return trade.KindOf(op).String() + "." + trade.Define(op).Verb }
 
 // candidates returns an action for each event of the document, in each name in which the member acts.
 func (c *call) candidates(in *stepsQuery) (actions []client.Action, _ error) {

@@ -117,29 +117,6 @@ type filler[In any] interface {
 	fill(a *client.Action) (*File, error)
 }
 
-// verbOf returns the last part of the path of an op's route. A caller files an instruction only to renew it.
-func verbOf(op entry.Op) string {
-	if op == trade.OpFileInstruction {
-		return "renew"
-	}
-	return trade.OpName(op)
-}
-
-// event returns the route for one op of package trade. Its preview has a path of its own, and is not asked for by
-// a header, since a proxy or an older gateway that ignored the header would save the write.
-func event[In any, Body filler[In]](op entry.Op, name, summary string) *route {
-	path, key := trade.KindOf(op).String()+"s/"+verbOf(op), keyRequired
-	if !trade.NamesRef(op) {
-		key = keyUnused
-	} else if trade.NamesVersion(op) {
-		key = keyOrVersion
-	}
-	r := post(writeScope, "/v1/"+path, name, summary, withAction[In, Body](op, (*call).save)).keyed(key)
-	r.preview = post(writeScope, "/v1/preview/"+path, name+"Preview", "What "+name+" would do. It signs and saves nothing.",
-		withAction[In, Body](op, (*call).preview)).keyed(key).on(pageLane).dryly()
-	return r
-}
-
 // withAction makes an action of a request, for serve.
 func withAction[In any, Body filler[In], Out any](op entry.Op, serve func(*call, *client.Action) (*Out, error)) func(*call, *In) (*Out, error) {
 	return func(c *call, in *In) (*Out, error) {
