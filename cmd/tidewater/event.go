@@ -91,9 +91,10 @@ func (a *app) plainCommands(kind trade.Kind) (commands []*cobra.Command) {
 			continue
 		}
 		e := a.event(d.Op, d.Verb+" ID")
-		if d.Input == trade.NoticeInput {
+		switch d.Input {
+		case trade.NoticeInput:
 			e.fileFlag("your notice")
-		} else if d.Input == trade.FileInput {
+		case trade.FileInput:
 			e.Use += " --file FILE"
 			e.fileFlag("the document")
 			require(e.Command, "file")
