@@ -91,7 +91,7 @@ async function judge(run: number): Promise<HTMLElement[]> {
       ledgerSection(genesis),
     ];
   }
-  const bill = billId.value.trim() || undefined;
+  const bill = billId.value.trim().replace(/^[\w -]*\//, (carrier) => carrier.toLowerCase()) || undefined;
   const ref = reference.value.trim() || undefined;
   const maxAge = minutes.value.trim() ? Number(minutes.value) * 60_000 : undefined;
   if (maxAge !== undefined && !(maxAge > 0 && Number.isFinite(maxAge))) {
@@ -165,11 +165,15 @@ function rejection(error: unknown): HTMLElement {
   return ruled(verdict(...headline(error), sentence), error.reason);
 }
 
-// A file dropped beside the slots would otherwise replace the page, and the files already chosen would be lost.
-for (const type of ["dragover", "drop"]) {
-  window.addEventListener(type, (event) => {
-    if (!(event.target instanceof HTMLInputElement)) event.preventDefault();
-  });
-}
+// A file dropped beside the slots must neither replace the page, nor seem to have got the verdict that is shown.
+window.addEventListener("dragover", (drag) => drag.preventDefault());
+window.addEventListener("drop", (drop) => {
+  if (drop.defaultPrevented || (drop.target instanceof HTMLInputElement && !drop.dataTransfer?.files.length)) return;
+  drop.preventDefault();
+  latestRun++;
+  result.replaceChildren(
+    verdict("undecided", "No verdict", "That was dropped beside the boxes. Drop it on the one where it belongs."),
+  );
+});
 
 void refresh();

@@ -4,13 +4,14 @@ import { hex } from "@scure/base";
 import { timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
 import { element } from "./element.js";
+import { governanceRows } from "./governance.js";
 
 /** One line of a table. */
 export type Row = [name: string, value: string];
 
-/** The headline of the result. */
+/** The headline of the result. Only "valid" is green, and it is only for good title. */
 export function verdict(
-  tone: "busy" | "waiting" | "valid" | "limited" | "invalid" | "undecided",
+  tone: "busy" | "waiting" | "valid" | "proved" | "limited" | "invalid" | "undecided",
   title: string,
   detail: string,
 ) {
@@ -28,9 +29,9 @@ export function validVerdict({ documentMatched, insideRequest, position }: Prove
   if (insideRequest) return wrappedVerdict("Valid receipt, but of only a part of the file");
   const title = documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
   return verdict(
-    "valid",
+    "proved",
     title,
-    `This entry is committed at position ${position} of the ledger below. That proves a past event, and no title to a bill.`,
+    `This entry is committed at position ${position} of the ledger below. That proves a past event, and no title to a bill, which may since have been passed on, delivered or voided.`,
   );
 }
 
@@ -83,7 +84,10 @@ function entryRows(entry: Entry): Row[] {
         ...(entry.approval ? [approvalRow(entry.approval)] : []),
         ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
         ledgerTime(entry.time),
-        ...entry.facts.map(({ name, value }): Row => [name, value]),
+        ...(entry.clock ? [["signer's clock", timeText(entry.clock)] satisfies Row] : []),
+        ...entry.facts.flatMap(({ name, value }): Row[] =>
+          name === "content" ? governanceRows(value) : [[name, value]],
+        ),
         ...(entry.commitment ? [["commitment", hex.encode(entry.commitment)] satisfies Row] : []),
         entry.reference ? ["reference", entry.reference] : ["builds on", `version ${entry.version}`],
       ];
@@ -102,6 +106,8 @@ function entryRows(entry: Entry): Row[] {
       return [["event", "of a kind that this page does not know"]];
     case "election":
       return [["event", "the election of a leader"]];
+    case "enlistments":
+      return [["event", "the word of new nodes that they are ready to be voters"]];
     case "recovery order":
       return [["event", "the members' order to recover from a lost majority"]];
     case "genesis":

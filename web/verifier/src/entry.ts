@@ -19,12 +19,14 @@ export interface Write extends Payload {
   reference: string;
   /** The number of the document's earlier versioned events. */
   version?: number;
+  /** The time on the signer's own machine, if its request gave that. Only the request's first entry has it. */
+  clock?: number;
 }
 
 /** What an entry says. One that a later release wrote may be `unknown`, and is no less committed. */
 export type Entry =
   | Write
-  | { kind: "genesis" | "election" | "recovery order" | "unknown" }
+  | { kind: "genesis" | "election" | "recovery order" | "enlistments" | "unknown" }
   | { kind: "root"; time: number; term: number; leader: string }
   | { kind: "transition" | "handover"; set: number; nodes: string[] };
 
@@ -32,14 +34,22 @@ export type Entry =
 export function readEntry(bytes: Uint8Array): Entry {
   demand(bytes.length <= maxEntryBytes, "malformed", `it has more than ${maxEntryBytes} bytes`);
   const readKind = kinds[bytes[0] ?? 0];
-  // An election entry or a recovery order is named but not read, so that verifiers which do not know the kind give the same verdict.
-  if (!readKind) return { kind: bytes[0] === 6 ? "election" : bytes[0] === 7 ? "recovery order" : "unknown" };
+  if (!readKind) return { kind: namedKinds[bytes[0] ?? 0] ?? "unknown" };
   const reader = new Reader(bytes.subarray(1));
-  demand(reader.byte() === 1, "malformed", "its format is not version 1; a later release may read it");
-  const entry = readKind(reader);
+  const format = reader.byte();
+  const hasExtras = format === 2 && readKind === readWrite;
+  demand(format === 1 || hasExtras, "malformed", "its format is not known here; a later release may read it");
+  const entry = hasExtras ? readWrite(reader, true) : readKind(reader);
   reader.end();
   return entry;
 }
+
+/** These are named but not read, so that verifiers which do not know the kind give the same verdict. */
+const namedKinds: Record<number, "election" | "recovery order" | "enlistments"> = {
+  6: "election",
+  7: "recovery order",
+  8: "enlistments",
+};
 
 const kinds: Record<number, (reader: Reader) => Entry> = {
   1: readGenesisEntry,
@@ -54,28 +64,50 @@ function readGenesisEntry(reader: Reader): Entry {
   return { kind: "genesis" };
 }
 
-function readWrite(reader: Reader): Write {
+function readWrite(reader: Reader, hasExtras = false): Write {
   const [time, member] = [reader.integer(), reader.name()];
-  skipSeal(reader);
+  const expiry = readSeal(reader);
+  const clock = hasExtras ? readExtras(reader, expiry) : undefined;
   const bytes = reader.rest();
   demand(bytes.length <= maxBodyBytes, "malformed", `its body has more than ${maxBodyBytes} bytes`);
   const body = new Reader(bytes);
   const [op, document, reference] = [body.byte(), body.sized(200), body.text(128)];
   const version = reference === "" ? body.integer() : undefined;
   const payload = readPayload(op, document, reference, body.rest());
-  return { kind: "write", time, member, op, document: decodeText(document), reference, version, ...payload };
+  return { kind: "write", time, member, op, document: decodeText(document), reference, version, clock, ...payload };
 }
 
-/** The seal is the member's signature. Its key is ledger state, so only the nodes and a full audit can check it. */
-function skipSeal(reader: Reader): void {
+/** Returns the request's expiry. Its key is ledger state, so only the nodes and a full audit can check its signature. */
+function readSeal(reader: Reader): bigint | undefined {
   const entries = reader.integer(maxWrites);
-  if (entries === 0) return;
+  if (entries === 0) return undefined;
   reader.uint(2n ** 32n - 2n); // key number
-  reader.uint(2n ** 63n - 2n); // expiry
+  const expiry = reader.uint(2n ** 63n - 2n);
   reader.bytes(64); // signature
   const omitted = reader.list(maxWrites - entries, () => ({ index: reader.integer(), hash: reader.bytes(32) }));
   const indexes = [...omitted.map(({ index }) => index), entries + omitted.length];
   checkAscending(indexes, "the writes that made no entry");
+  return expiry;
+}
+
+/** Returns the signer's clock. A guard only orders one client's requests, so a reader is told nothing of it. */
+function readExtras(reader: Reader, expiry?: bigint): number | undefined {
+  demand(expiry !== undefined, "malformed", "it has extras that nobody has signed");
+  const flags = reader.byte();
+  demand([1, 6, 7].includes(flags), "malformed", `its extras have the flags ${flags}`);
+  const readTime = () => {
+    const zigzag = reader.uint();
+    const time = expiry - ((zigzag >> 1n) ^ -(zigzag & 1n));
+    demand(time > 0n && time < 2n ** 53n, "malformed", "a time in its extras is not from 1 to 2^53 − 1");
+    return Number(time);
+  };
+  const clock = flags & 1 ? readTime() : undefined;
+  if (flags & 6) {
+    reader.bytes(8); // the client
+    demand(reader.uint() > 0n, "malformed", "its guard has the number 0");
+    readTime();
+  }
+  return clock;
 }
 
 function readRoot(reader: Reader): Entry {

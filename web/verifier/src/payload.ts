@@ -1,6 +1,7 @@
 // The table of ops in docs/formats.md.
 
 import { checkAscending, decodeText, Reader } from "./binary.js";
+import { durationText } from "./duration.js";
 import { demand, Invalid } from "./invalid.js";
 import { isId, isNumber, isRecordKey, isReserved } from "./names.js";
 
@@ -160,10 +161,7 @@ const offering: Field = (reader, into) => {
   demand(lasts > 0, "malformed", "the offer lasts no time");
   into.offer = { to, endorses, lasts };
   into.facts.push({ name: "offered to", value: text });
-  into.facts.push({
-    name: "lapses after",
-    value: lasts % 3_600_000 === 0 ? `${lasts / 3_600_000} h` : `${lasts / 1000} s`,
-  });
+  into.facts.push({ name: "lapses after", value: durationText(lasts) });
 };
 
 const states = [

@@ -46,7 +46,6 @@ export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): 
   const value = valueOf(text);
   const kind = kindOf(value);
   fits(limitOf(kind));
-  const otherKind = (message: string) => new Invalid("malformed", message, undefined, true);
   if (!kind) throw otherKind("format" in value ? "the file's format is not one that this verifier knows" : foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
   if (!kinds.includes(kind)) throw otherKind(`this file is ${name}. Check that each file is in its own place`);
@@ -58,6 +57,7 @@ export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): 
   return shape(isRounded ? parseExactly(text) : value, "");
 }
 
+const otherKind = (message: string) => new Invalid("malformed", message, undefined, true);
 const ifDocument = "If it is a bill or a credit, give it as the document";
 const foreign = `this is some other file, and not one of Tidewater's. ${ifDocument}`;
 
@@ -66,13 +66,13 @@ function textOf(file: Uint8Array): string {
   try {
     return new TextDecoder(encoding, { fatal: encoding === "utf-8" }).decode(file);
   } catch {
-    throw new Invalid("malformed", `the file is not text. ${ifDocument}`);
+    throw otherKind(`the file is not text. ${ifDocument}`);
   }
 }
 
 function valueOf(text: string): object {
   demand(text.trim() !== "", "malformed", "the file is empty. Ask its sender for it again");
-  demand(/^\s*\{/.test(text), "malformed", foreign);
+  if (!/^\s*\{\s*("|$)/.test(text)) throw otherKind(foreign); // A SWIFT message begins with a brace too.
   try {
     return JSON.parse(text);
   } catch {

@@ -31,16 +31,17 @@ export async function choose(page: Page, files: Record<string, string | undefine
   return result(page);
 }
 
-/** Drops a file on a slot, and returns the text of the result. */
-export async function drop(page: Page, slot: string, path: string): Promise<string> {
+/** Drops files on the element with an id, such as a slot, and returns the text of the result. */
+export async function drop(page: Page, slot: string, ...files: string[]): Promise<string> {
   const browser = await page.context().newCDPSession(page);
   const input = page.locator(`#${slot}`);
+  await input.scrollIntoViewIfNeeded();
   const box = (await input.boundingBox())!;
   await input.evaluate((target) => {
     target.removeAttribute("data-dropped");
     target.addEventListener("drop", () => setTimeout(() => target.setAttribute("data-dropped", "")), { once: true });
   });
-  const data = { items: [], files: [path], dragOperationsMask: 1 };
+  const data = { items: [], files, dragOperationsMask: 1 };
   for (const type of ["dragEnter", "dragOver", "drop"] as const) {
     await browser.send("Input.dispatchDragEvent", { type, x: box.x + 20, y: box.y + 20, data });
   }
@@ -62,4 +63,12 @@ export async function checkLayout(page: Page, name: string): Promise<void> {
     const folder = process.env.SCREENSHOTS;
     if (folder) await page.screenshot({ path: `${folder}/${name}-${width}.png`, fullPage: true });
   }
+}
+
+/** Reports whether the verdict is written in green. */
+export function isGreen(page: Page): Promise<boolean> {
+  return page.locator(".verdict h2").evaluate((headline) => {
+    const [red, green, blue] = getComputedStyle(headline).color.match(/\d+/g)!.map(Number);
+    return green! > red! + 20 && green! > blue! + 20;
+  });
 }

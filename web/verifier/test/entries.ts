@@ -94,9 +94,24 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x81: [value],
   };
 
+  const hasExtras = random(4) === 0;
+  function extras(): Uint8Array[] {
+    const flags = mostly(pick(random, [1, 6, 7]), 0, 2, 3, 4, 5, 8);
+    // The expiry is 9, so these give times at and just past each limit.
+    const time = () => encodeUint(mostly(4n, 16n, 18n, 2n ** 54n - 21n, 2n ** 54n - 19n, 2n ** 64n - 1n));
+    return [
+      Uint8Array.of(flags),
+      ...(flags & 1 ? [time()] : []),
+      ...(flags & 2 ? [zeros(8), uint(1)] : []),
+      ...(flags & 4 ? [time()] : []),
+    ];
+  }
+
   function write(): Uint8Array[] {
     const omitted = () => list(998, (index) => concatBytes(uint(index, 3n), zeros(32)));
-    const seal = random(2) > 0 ? [zeros(1)] : [uint(2, 1000n), uint(1, 2n ** 32n - 1n), uint(9), zeros(64), omitted()];
+    const isSealed = mostly(hasExtras || random(2) > 0, false);
+    const seal = isSealed ? [uint(2, 1000n), uint(1, 2n ** 32n - 1n), uint(9), zeros(64), omitted()] : [zeros(1)];
+    if (hasExtras) seal.push(...extras());
     const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x30);
     const reserved = [`vote/${"a".repeat(16)}/no`, `withdraw/${"0".repeat(16)}`, `add-key/${"f".repeat(64)}`];
     const isByReference =
@@ -126,5 +141,8 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     5: handover,
   };
   const kind = random(4) > 0 ? pick(random, [2, 2, 2, 3, 5]) : random(7);
-  return concatBytes(Uint8Array.of(kind, mostly(1, 0, 2)), ...(kinds[kind]?.() ?? [zeros(mostly(1, 65_533, 65_534))]));
+  return concatBytes(
+    Uint8Array.of(kind, mostly(hasExtras && kind === 2 ? 2 : 1, 0, 1, 2, 3)),
+    ...(kinds[kind]?.() ?? [zeros(mostly(1, 65_533, 65_534))]),
+  );
 }

@@ -17,9 +17,9 @@ import {
   type Inputs,
   type Proved,
 } from "../src/index.js";
-import { checkLayout, choose, openPage, result } from "./browser.js";
+import { checkLayout, choose, isGreen, openPage, result } from "./browser.js";
 import { documents } from "./documents.js";
-import { forge, signWithTorsion, write } from "./forge.js";
+import { forge, signWithTorsion, write, type Signers } from "./forge.js";
 import { outcome } from "./support.js";
 
 const folder = mkdtempSync(join(tmpdir(), "tidewater-verifier-"));
@@ -288,7 +288,7 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     await checkLayout(page, "dossier");
     const [download] = await Promise.all([page.waitForEvent("download"), page.click("#result a")]);
     assert.deepEqual(readFileSync(await download.path()), file("cover.txt"));
-    await page.fill("#bill", bill.toLowerCase());
+    await page.fill("#bill", "Shipper1/d-2");
     await page.fill("#ref", "third");
     assert.match(await result(page), /^Not valid: not fresh/);
     await page.fill("#ref", "first");
@@ -347,7 +347,7 @@ test("the package and the page give the verdicts that the command gives", async 
           const shown = await page
             .locator(".verdict")
             .evaluate((headline: HTMLElement) => [headline.className, headline.innerText]);
-          assert.equal(shown[0], `verdict ${tone}`, what);
+          assert.deepEqual([shown[0], await isGreen(page)], [`verdict ${tone}`, verdict === "good-title"], what);
           assert.match(shown[1]!, verdict === "good-title" ? /^Good title/ : RegExp(`Rule: ${verdict}$`), what);
           if (tone === "limited")
             assert.match(
@@ -375,11 +375,15 @@ test("awkward documents get the same checksum, or the same refusal", async (t) =
   }
 });
 
-test("receipts crafted under the nodes' own keys get the same verdict", async (t) => {
+function nodeKeys(): Signers {
   run("bank1", "receipt 0 --receipt zero.json");
   const secret = (node: string) => createPrivateKey(file(`net/nodes/${node}/signing.key`)).export({ format: "jwk" }).d!;
   const seeds = new Map(["n1", "n2"].map((node) => [node, Buffer.from(secret(node), "base64url")]));
-  const signers = { ledger, lineage: JSON.parse(file("zero.json").toString()).lineage, seeds };
+  return { ledger, lineage: JSON.parse(file("zero.json").toString()).lineage, seeds };
+}
+
+test("receipts crafted under the nodes' own keys get the same verdict", async (t) => {
+  const signers = nodeKeys();
   const pledge = write(0x04, "shipper1/A");
   const honest = forge(signers, pledge);
   const cases: Record<string, [receipt: string, isValid: boolean]> = {
@@ -391,7 +395,7 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
     "a signature that needs the cofactor": [forge(signers, pledge, 5, 9, signWithTorsion), false],
     "an unknown kind of entry": [forge(signers, Uint8Array.of(9, 1)), true],
     "an unknown kind in an unknown format": [forge(signers, Uint8Array.of(9, 2)), true],
-    "a write in an unknown format": [forge(signers, Uint8Array.of(2, 2, 0)), false],
+    "a write in an unknown format": [forge(signers, Uint8Array.of(2, 3, 0)), false],
     "an empty entry": [forge(signers, Uint8Array.of()), true],
     "a payload cut short": [forge(signers, write(0x01, "shipper1/A", Uint8Array.of(1))), true],
     "a root entry cut short": [forge(signers, Uint8Array.of(3, 1, 1)), false],
@@ -413,6 +417,12 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
       assert.deepEqual(verdicts, { typescript: isValid, go: isValid });
     });
   }
+});
+
+test("the page names an entry of enlistments", async (t) => {
+  writeFileSync(path("enlisted.json"), forge(nodeKeys(), Uint8Array.of(8, 1, 0)));
+  const files = { genesis: path("net/genesis.json"), receipt: path("enlisted.json") };
+  assert.match(await choose(await openPage(t), files), /the word of new nodes/);
 });
 
 test("receipts for the entries before, of and after a change of nodes", async (t) => {
@@ -453,6 +463,11 @@ test("receipts for the entries before, of and after a change of nodes", async (t
   const genesis = path("net/genesis.json");
   const after = await choose(page, { genesis, receipt: path(`at-${last}.json`) });
   assert.match(after, /^Valid receipt[^]*nodes of set 1/);
+
+  const proposal = await choose(page, { receipt: path(`at-${proposed.position}.json`) });
+  assert.match(proposal, /add the voter\s[^]*n4[^]*retire the node\sn1/i);
+  assert.doesNotMatch(proposal, /[{}"]/);
+  await checkLayout(page, "proposal");
 
   const record = await choose(page, { receipt: path("record.json") });
   assert.ok(record.includes("A\\u{202e}1-LB") && record.includes("<script>alert(1)</script>"), record);

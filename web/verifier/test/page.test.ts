@@ -3,7 +3,7 @@ import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { checkLayout, choose, drop, openPage, result } from "./browser.js";
+import { checkLayout, choose, drop, isGreen, openPage, result } from "./browser.js";
 import { vectorPath, vectors } from "./support.js";
 
 const genesis = vectorPath(vectors.genesis);
@@ -28,6 +28,7 @@ test("the page gives every vector its verdict", async (t) => {
     const text = await result(page);
     assert.match(text, valid ? /^Valid receipt/ : new RegExp(`^Rule: ${reason}$`, "m"), name);
     assert.equal(text.includes("What is proved"), valid || reason === "not-compared", name);
+    assert.equal(await isGreen(page), false, name);
   }
 });
 
@@ -50,6 +51,37 @@ test("files can be dropped and removed, and the verdict follows them", async (t)
   );
 });
 
+test("a drop that is not of one file on a slot takes the verdict away", async (t) => {
+  const [page, files] = [await openPage(t), copies(t)];
+  const changed = vectorPath("cases/document-changed.txt");
+  for (const [target, dropped, words] of [
+    ["document", [changed, files.receipt], /^No verdict\n+2 files were dropped/],
+    ["result", [changed], /^No verdict\n+That was dropped beside/],
+    ["bill", [changed], /^No verdict\n+That was dropped beside/],
+  ] as const) {
+    assert.match(await choose(page, { genesis, ...files }), /^Valid receipt, and the document matches/);
+    assert.match(await drop(page, target, ...dropped), words);
+  }
+});
+
+test("the verdict is in sight from every field, on a phone and on a low screen", async (t) => {
+  const page = await openPage(t);
+  await choose(page, { genesis, ...copies(t) });
+  for (const size of [
+    { width: 360, height: 640 },
+    { width: 1366, height: 650 },
+  ]) {
+    await page.setViewportSize(size);
+    for (const field of ["#genesis", "#max-age"]) {
+      await page.focus(field);
+      const { y, height } = (await page.locator(".verdict h2").boundingBox())!;
+      assert.ok(y >= 0 && y + height <= size.height, `at ${field}, ${size.width} wide`);
+    }
+    if (process.env.SCREENSHOTS)
+      await page.screenshot({ path: `${process.env.SCREENSHOTS}/in-sight-${size.width}.png` });
+  }
+});
+
 test("a fault in another file than the receipt is no verdict on it", async (t) => {
   const { receipt, anchor, proof } = vectors.vectors.find((vector) => vector.valid && vector.proof)!;
   const [page, other] = [await openPage(t), vectorPath("cases/document.txt")];
@@ -69,11 +101,13 @@ test("a file that is no receipt is described in plain words", async (t) => {
     ["", "the file is empty"],
     [Uint8Array.of(0x25, 0x50, 0xe2, 0xe3), "not text"],
     ["BILL OF LADING", "give it as the document"],
+    [readFileSync("../../samples/credit.txt"), "give it as the document"],
     [readFileSync("../../samples/bill.json"), "give it as the document"],
   ] as const) {
     writeFileSync(receipt, content);
     const text = await choose(page, { receipt });
     assert.ok(text.includes(words) && !text.includes("Error"), text);
+    if (words === "give it as the document") assert.match(text, /^No verdict/);
   }
 });
 

@@ -28,9 +28,9 @@ export const vectors: { genesis: string; ledger: string; vectors: Vector[] } = J
 export function summary({ position, entry }: Proved) {
   const fields: Record<string, unknown> = { position, kind: entry.kind, time: "time" in entry && entry.time };
   if (entry.kind === "write") {
-    const { member, op, document, reference, version, facts } = entry;
+    const { member, op, document, reference, version, clock, facts } = entry;
     const holder = facts.find(({ name }) => name === "holder")?.value;
-    Object.assign(fields, { member, op, document, ref: reference, version, holder });
+    Object.assign(fields, { member, op, document, ref: reference, version, clock, holder });
   }
   return Object.fromEntries(Object.entries(fields).filter(([name, value]) => value || name === "position"));
 }
