@@ -142,6 +142,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Dual control](decisions/dual-control.md) | One key files a write on the ledger, and a second key signs that same write, so there is no new kind of signature and no state in the gateway. |
 | [Offers and paper](decisions/offers.md) | An offer lapses by ledger time with no entry, consent to end it is an event of its own, and a switch to paper has its own op. |
 | [A console that can act](decisions/console-writes.md) | The gateway runs the real rules on a copy of the rows, for both the preview and the steps on offer. The browser stores each write until its end is seen. |
+| [A screen says only what is so](decisions/screens-say-what-is-so.md) | Only a press on the screen that shows a write's end forgets it. Only good title is green, and silence is never shown as a fact. |
 | [One file that travels](decisions/dossiers.md) | A dossier's events are chained by the bill's versions, and its certification is compared with the document's commitment, and not only with its number. |
 
 ## Governance

@@ -706,6 +706,7 @@ Receipts, the verifiers, exports and the monitor.
 - [A void receipt got no verdict beside a void anchor or export](audit/aud5-void-receipt-gets-no-verdict.md)
 - [`blame` named nobody if its search met an old accepted loss](audit/ops7-blame-stops-at-old-gap.md)
 - [`audit` says that a bucket holds a lost range which it lacks (open)](audit/op8-audit-claims-lost-range.md)
+- [The verifier page was green without good title](audit/verifier-page-green-without-title.md)
 
 ## Back office
 
@@ -781,6 +782,8 @@ Feeds, lists, the gateway, the console and the commands.
 - [A gateway's log missed the writes just after its first named token](back-office/cli7-log-misses-writes-after-first-token.md)
 - [A manifest issued a bill that its plan had refused](back-office/cli7-manifest-issues-noted-rival.md)
 - [A piped feed went on though its unmarked events lay on a dropped fork](back-office/rcv7-pipe-on-dropped-fork.md)
+- [The console saved a presentation twice](back-office/console-forgets-unseen-write.md)
+- [Screens said "nothing" where they had not looked](back-office/screens-make-facts-of-silence.md)
 
 ## Lab
 

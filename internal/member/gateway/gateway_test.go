@@ -227,6 +227,7 @@ func (w *world) proofsAndStatus(t *testing.T) {
 		t.Errorf("status: %v", status)
 	}
 	g.ok(t, "/v1/status/activity", nil)
+	g.ok(t, "/v1/status/signing", nil)
 	g.ok(t, "/v1/feed", nil)
 	if metrics := g.text(t, "/metrics", http.StatusOK); !strings.Contains(metrics, `tidewater_gateway_requests_total{operation="honourDrawing",result="not now"} 1`) {
 		t.Errorf("the metrics lack the drawing that was over its cap:\n%s", metrics)

@@ -1,6 +1,7 @@
 // The writes that wait for a second key.
 import { type About, get, type InstructionAtPosition, type ListPage, type Roster, type Step } from "./api";
 import { address, card, type Content, facts, h, link, notice, quiet, table } from "./dom";
+import { eventName } from "./events";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink } from "./particulars";
 import { stateBadge } from "./standing";
@@ -10,12 +11,27 @@ import { count, moment, sentence, textOf } from "./words";
 
 const keyName = ({ about }: Visit, key: number) => `Key ${key}${key === about.key && about.token === "write" ? " (yours)" : ""}`;
 
-/** waitingFor returns those of the member's first 100 waiting instructions that are about one document. */
+/** waitingFor returns each of the member's waiting instructions that would change one document, such as a presentation of a bill. */
 export async function waitingFor(about: About, kind: string, document: string): Promise<Waiting[]> {
-  const items = about.token === "write" ? (await get<ListPage>("instructions/list")).items : [];
-  const isAbout = ({ event, details }: InstructionAtPosition) => event.startsWith(`${kind}.`) && details.document === document;
-  return (items ?? []).flatMap(({ id, instruction }) => (instruction && isAbout(instruction) ? [{ id, description: instruction.description, filer_revoked: !!instruction.filer_revoked }] : []));
+  const isAbout = ({ event, details }: InstructionAtPosition) =>
+    (event.startsWith(`${kind}.`) && details.document === document) || (kind === "bill" && details.bills?.some(({ id }) => id === document));
+  const found: Waiting[] = [];
+  for (let after: string | undefined, more = !about.auditor; more; more = after !== undefined) {
+    const { items, next } = await get<ListPage>("instructions/list", { limit: 1000, after });
+    found.push(...instructionsOf(items).filter(isAbout).map(asWaiting));
+    after = next;
+  }
+  return found;
 }
+
+/** firstWaiting returns the first few of the member's waiting instructions. */
+export async function firstWaiting(): Promise<{ some: Waiting[]; more: boolean }> {
+  const { items, next } = await get<ListPage>("instructions/list", { limit: 3 });
+  return { some: instructionsOf(items).map(asWaiting), more: next !== undefined };
+}
+
+const instructionsOf = (items: ListPage["items"]) => (items ?? []).flatMap(({ instruction }) => instruction ?? []);
+const asWaiting = ({ id, description, filer_revoked }: Waiting): Waiting => ({ id, description, filer_revoked });
 
 type Waiting = Pick<InstructionAtPosition, "id" | "description" | "filer_revoked">;
 
@@ -28,11 +44,11 @@ export function approvalsPage(visit: Visit): Content {
   async function load() {
     const { items, next } = await get<ListPage>("instructions/list", { limit: 25, after: placeOf(visit, "after") });
     // The position moves with every write to the ledger, and would redraw the page for nothing.
-    return { waiting: (items ?? []).flatMap(({ instruction }) => (instruction ? [{ ...instruction, position: 0 }] : [])), next };
+    return { waiting: instructionsOf(items).map((instruction) => ({ ...instruction, position: 0 })), next };
   }
   const list = live(visit, 3, load, ({ waiting, next }) => [
     waiting.length === 0
-      ? quiet(emptyPage(visit, "after", next, "Nothing is waiting."))
+      ? quiet(emptyPage(visit, "after", next, "No write is waiting."))
       : table(waiting, [
           ["Write", (instruction) => [instructionLink(instruction), instruction.filer_revoked && quiet(needsRenewal)]],
           ["Filed", ({ filed_by, filed_at }) => [keyName(visit, filed_by), quiet(moment(filed_at))], "third"],
@@ -45,7 +61,7 @@ export function approvalsPage(visit: Visit): Content {
 function controls(visit: Visit): Content {
   const { name, key, token, limits } = visit.about;
   const load = async () => (await get<Roster>("governance/roster")).members?.find((member) => member.name === name) ?? null;
-  const events = (names?: string[] | null) => names?.join(", ") || "none";
+  const events = (names?: string[] | null) => names?.map(eventName).join("; ") || "none";
   const rights = (given: typeof limits) => (given ? [h("p", "", `Writes: ${events(given.writes)}`), h("p", "", `Approves: ${events(given.approves)}`)] : "No limits");
   return live(visit, 15, load, (member) =>
     facts({

@@ -4,7 +4,8 @@ import { Failure, Unsendable } from "./api";
 import { inOrder, sentence } from "./words";
 
 export type Content = Node | string | false | null | undefined | Content[];
-export type Tone = "good" | "warn" | "bad" | "info" | "plain";
+/** Tone is a colour. Only "title" is green, and it is only for good title to a bill: a bank may pay on that colour. */
+export type Tone = "title" | "fine" | "warn" | "bad" | "info" | "plain";
 
 function nodesOf(content: Content): (Node | string)[] {
   if (Array.isArray(content)) return content.flatMap(nodesOf);

@@ -111,3 +111,11 @@ export const eventForms: Record<string, EventForm> = {
   "instruction.cancel": asks("Cancel the instruction"),
   "instruction.renew": asks("File it again under my key"),
 };
+
+const groups: Record<string, string> = { all: "Everything", bill: "Every step of a bill", credit: "Every step of a credit", record: "Every write of a record", "record.put": "Write a record" };
+
+/** eventName words an event, or a group of them, that a control or a limit names. */
+export function eventName(name: string): string {
+  const label = eventForms[name]?.label;
+  return groups[name] ?? (label ? `${label} (${name.split(".")[0]})` : name);
+}

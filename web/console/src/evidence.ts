@@ -5,31 +5,45 @@ import { button, type Content, download, explain, facts, fill, h, notice } from 
 import { file, receiptFile } from "./fields";
 import { billFacts, documentLink } from "./particulars";
 import { stateBadge } from "./standing";
-import { stateName } from "./words";
+import { moment, stateName } from "./words";
 
 export const saltAdvice = () =>
   notice("info", "Keep this receipt with the document.", "It holds the salt, without which nobody can check the document. Give it only to those who may read that.");
+
+const dossierName = (id: string) => `dossier-${id.replace(/[^\w-]/g, "-")}.json`;
 
 export function dossierButton(id: string, parts: object): Content {
   const trouble = h("div", { class: "stack whole", role: "alert" });
   const pack = () =>
     post("bills/dossier", parts).then(
-      (dossier) => (fill(trouble), download(`dossier-${id.replace(/[^\w-]/g, "-")}.json`, dossier)),
+      (dossier) => (fill(trouble), download(dossierName(id), dossier)),
       (error: unknown) => fill(trouble, explain(error)),
     );
   return [button("Download the dossier", "", pack), trouble];
 }
 
+const documentFields = [file("The dossier, or the document", { required: true }), receiptFile("The receipt of its issue", { hint: "A dossier needs none." })];
+
+/** certifiedDossierButton packs a bill's document with a certification that is saved. Only such a dossier can show good title offline. */
+export function certifiedDossierButton(id: string, certification: number): Content {
+  return button("Make a dossier with it…", "", () => {
+    const dialog = new Dialog(`Make a certified dossier: ${id}`);
+    void dialog.ask(documentFields, "Download the dossier", async (parts) => {
+      download(dossierName(id), await post("bills/dossier", { ...parts, certification }));
+      dialog.element.close();
+    });
+  });
+}
+
 /** checkDocument asks whether a file is the live document of one bill, and offers its dossier. */
 export function checkDocument(id: string): void {
   const dialog = new Dialog(`Check a document: ${id}`);
-  const fields = [file("The dossier, or the document", { required: true }), receiptFile("The receipt of its issue", { hint: "A dossier needs none." })];
-  void dialog.ask(fields, "Check", async (parts, back) => {
+  void dialog.ask(documentFields, "Check", async (parts, back) => {
     const { verdict, lock, live, state, bill } = await post<CheckedBill>("bills/check", { ...parts, id });
     const again = [dialog.closer("Close"), button("Back", "", back)];
     if (verdict === "other-bill") return dialog.show(notice("bad", "This is not the document of this bill."), h("p", "", "It belongs to ", documentLink("bill", bill.id)), h("div", "row", again));
     dialog.show(
-      verdict === "good-title" && notice("good", "This is the bill's live document."),
+      verdict === "good-title" && notice("title", "This is the bill's live document.", `The bill was free at ${moment(Date.now())}. See below whose it was.`),
       verdict === "locked" && notice("warn", "The bill is not free.", `This is its live document, but it is ${lock === "taken" ? "sold, and awaits payment" : lock}.`),
       verdict === "wrapped" && notice("warn", "Only a part of this file is proved.", 'The bill is the "document" inside it. Anyone may have written the rest, so read and check that document alone.'),
       verdict === "not-live" && notice("bad", "This document is no longer live.", `It is ${stateName(state).toLowerCase()}.`),

@@ -6,7 +6,7 @@ import { address, button, card, type Content, download, explain, fill, form, h, 
 import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
-import { unfinishedWrites } from "./signing";
+import { reminders } from "./reminders";
 import { forgetToken, keepToken } from "./token";
 import { workPage } from "./work";
 
@@ -53,7 +53,7 @@ function showConsole(about: About): void {
     const name = pages.has(named) ? named : "network";
     const offered = Object.entries(tabs).filter(([tab]) => !about.auditor || (tab !== "work" && tab !== "approvals"));
     fill(nav, offered.map(([tab, label]) => h("a", { href: address(tab), "aria-current": tab.startsWith(name) ? "page" : "" }, label)));
-    fill(main, unfinishedWrites(about, stay.signal), pages.get(name)?.({ about, query: new URLSearchParams(query.join("?")), left: stay.signal }));
+    fill(main, reminders(about, stay.signal), pages.get(name)?.({ about, query: new URLSearchParams(query.join("?")), left: stay.signal }));
     document.title = `${main.querySelector("h1")?.textContent} · ${about.name} · Tidewater`;
   }
 

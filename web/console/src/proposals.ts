@@ -4,7 +4,7 @@ import { address, badge, button, card, type Content, download, explain, fill, h,
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { capital, count, moment, plural, sentence } from "./words";
 
-const tones: Record<string, Tone> = { open: "info", passed: "warn", applied: "good", rejected: "bad" };
+const tones: Record<string, Tone> = { open: "info", passed: "warn", applied: "fine", rejected: "bad" };
 
 export function proposalsPage(visit: Visit): Content {
   // Those that are open or under way have lists of their own, so that old ones can never push one out of sight.
@@ -54,7 +54,7 @@ function protection(p: Proposal): Content {
   }
   if (p.bears_dishonest_member === undefined) return null; // Only the Network page knows what is in force.
   const voters = p.state === "open" ? "If it passes, the voters" : "Once this change is complete, the voters";
-  return quiet(p.weakness ? `${voters} do not bear a dishonest member: ${p.weakness}.` : `${voters} bear a dishonest member.`);
+  return quiet(p.weakness ? `${voters} are not safe if one member lies: ${p.weakness}.` : `${voters} are safe even if one member lies.`);
 }
 
 /** substance is what a member must have read before it votes. */
@@ -81,7 +81,7 @@ const whose = ({ from, minimums }: Proposal["needs"]) =>
   [...(from ?? []), ...Object.entries(minimums ?? {}).flatMap(([kind, least]) => (least > 0 ? [plural(least, kind)] : []))].join(" and ");
 
 function tally(p: Proposal): Content {
-  const groups: [string, Tone, string[]][] = [["Yes", "good", p.yes ?? []], ["Not voted", "plain", p.undecided ?? []], ["No", "bad", p.no ?? []]];
+  const groups: [string, Tone, string[]][] = [["Yes", "fine", p.yes ?? []], ["Not voted", "plain", p.undecided ?? []], ["No", "bad", p.no ?? []]];
   const [yes, required, lacking] = [p.yes?.length ?? 0, whose(p.needs), p.lacks && whose(p.lacks)];
   const isCountAll = yes < p.needs.yes || (yes === p.needs.yes && !required);
   return [
@@ -140,31 +140,31 @@ function confirmVote(p: Proposal, about: About, yes: boolean): void {
     return true;
   }
   const word = yes ? "yes" : "no";
-  const outcome = h("div", { class: "stack", role: "status" });
   const dialog = new Dialog(`Vote ${word} on proposal ${p.proposal}?`);
-  const close = dialog.closer("Cancel");
-  const cast = button(`Cast a ${word} vote`, "primary", async () => {
-    cast.disabled = true;
-    close.textContent = "Close";
-    fill(outcome, quiet("Waiting for the receipt…"));
+  const outcome = (...content: Content[]) => h("div", { class: "stack", role: "status" }, content);
+  const question = (leave: string) => [
+    shown,
+    h("p", "", `If you cast it, the governance key of ${about.name} will sign the vote. It cannot be changed afterwards.`),
+    h("div", "row", dialog.closer(leave), button(`Cast a ${word} vote`, "primary", cast)),
+  ];
+  async function cast(): Promise<void> {
+    dialog.insist(quiet("Waiting for the answer…"));
     try {
       if (await showsAnew()) {
-        fill(outcome, notice("warn", wasSent ? "Your vote was not sent again." : "No vote was cast.", "What would follow has changed since it was shown. Read it again before you vote."));
-        cast.disabled = false;
-        return show();
+        const lead = wasSent ? "Your vote was not sent again." : "No vote was cast.";
+        return dialog.insist(outcome(notice("warn", lead, "What would follow has changed since it was shown. Read it again before you vote.")), question("Close"));
       }
-      if (!dialog.element.open) return;
       wasSent = true;
-      const saved = await post<Saved>("governance/vote", { id: p.proposal, yes } satisfies Vote);
-      fill(outcome, notice("good", "Your vote is saved.", `It is at position ${count(saved.position)}, and its receipt has been verified.`));
-      cast.replaceWith(button("Download the receipt", "", () => download(`receipt-${saved.position}.json`, saved.receipt)));
+      const { position, receipt } = await post<Saved>("governance/vote", { id: p.proposal, yes } satisfies Vote);
+      dialog.insist(
+        outcome(notice("fine", "Your vote is saved.", `It is at position ${count(position)}, and its receipt has been verified.`)),
+        h("div", "row", dialog.closer("Close"), button("Download the receipt", "", () => download(`receipt-${position}.json`, receipt))),
+      );
     } catch (error) {
-      const isFinal = error instanceof Failure && error.problem.result === "refused";
-      fill(outcome, explain(error), !isFinal && quiet("Casting the same vote again is safe: it counts once."));
-      if (isFinal) cast.remove();
-      cast.disabled = false;
+      if (error instanceof Failure && error.problem.result === "refused") return dialog.insist(outcome(explain(error)), h("div", "row", dialog.closer("Close")));
+      const standing = wasSent ? "Your vote may be saved. Casting the same vote again is safe: it counts once." : "No vote was cast.";
+      dialog.insist(outcome(explain(error), quiet(standing)), question("Close"));
     }
-  });
-  const show = () => dialog.show(shown, h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`), outcome, h("div", "row", close, cast));
-  show();
+  }
+  dialog.show(question("Cancel"));
 }

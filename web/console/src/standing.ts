@@ -3,7 +3,7 @@ import type { Bill, Credit, Drawing, Item, Step } from "./api";
 import { badge, type Content, h, quiet, type Tone } from "./dom";
 import { moment, stateName } from "./words";
 
-const tones: Record<string, Tone> = { active: "good", open: "good", honoured: "good", approved: "good", presented: "info", waiting: "info", refused: "bad", void: "bad" };
+const tones: Record<string, Tone> = { active: "fine", open: "fine", honoured: "fine", approved: "fine", presented: "info", waiting: "info", refused: "bad", void: "bad" };
 
 export const stateBadge = (state: string) => badge(tones[state] ?? (state.startsWith("surrendered") ? "warn" : "plain"), stateName(state));
 
@@ -32,7 +32,7 @@ export function drawingState(drawing: Drawing): Content {
   const badges = [
     badge(contested ? "warn" : (tones[state] ?? "plain"), stateName(state) + by(state === "refused" ? refused_by : payer ? [payer] : [])),
     !!disputed_by?.length && badge("bad", `Disputed${by(disputed_by)}`),
-    !!reimbursed_by?.length && badge("good", `Reimbursed${by(reimbursed_by)}`),
+    !!reimbursed_by?.length && badge("fine", `Reimbursed${by(reimbursed_by)}`),
   ];
   return [badges.map((one) => one && h("p", "", one)), issuerOwes(drawing) && quiet("The issuer has yet to answer"), marks && quiet(marks)];
 }
@@ -71,7 +71,9 @@ function billStep({ bill, offer_lapsed }: Item, name: string): string {
   const asHolder = bill.offer.taken && memberOf(bill.holder) === name;
   if (offer_lapsed) return `Nothing, since its offer has lapsed. ${asHolder ? "Retract" : "Decline"} that to clear it from this list`;
   if (!bill.offer.taken) return "Take or decline it";
-  return asHolder ? "Say when you have been paid, or unwind the offer" : "Unwind the offer, if you agree";
+  if (asHolder) return "Say when you have been paid, or unwind the offer";
+  if (bill.offer.holder_unwinds) return "Unwind the offer, if you agree";
+  return bill.offer.recipient_unwinds ? "Do not pay, since you have agreed to unwind the offer" : "Pay its holder, who must confirm that before the offer lapses";
 }
 
 function drawingDuty(drawing: Drawing, credit: Credit, bank: string): Duty {

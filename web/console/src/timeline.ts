@@ -31,7 +31,7 @@ function entry(about: About, event: Event): Content {
     h(
       "div",
       "row",
-      badge("good", "Receipt verified"),
+      badge("fine", "Receipt verified"),
       hasOurSalt && button("With its salt…", "small", () => recoverSalt(event)),
       button("Download", "small", () => download(`receipt-${position}.json`, receipt)),
     ),

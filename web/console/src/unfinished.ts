@@ -13,9 +13,9 @@ export interface Write {
   body: Record<string, unknown>;
   /** ref is its Idempotency-Key. */
   ref: string;
-  /** description is the gateway's, from its preview. */
+  /** description is the gateway's, from its preview. It says what was asked for, and not what has happened. */
   description?: string;
-  /** instruction is set once it is known to await approval. */
+  /** instruction is set once its sender has seen that it awaits approval. */
   instruction?: string;
 }
 
@@ -23,9 +23,16 @@ export interface Write {
 export type Label = Pick<Write, "id" | "sender" | "title">;
 type Stored = Label & { iv: Uint8Array<ArrayBuffer>; encrypted: ArrayBuffer };
 
+const otherTabs = new BroadcastChannel("tidewater-stored-writes");
+
+/** store tells of a "change" event when any tab has stored or forgotten a write. */
+export const store = new EventTarget();
+const tellOfChange = () => store.dispatchEvent(new Event("change"));
+otherTabs.addEventListener("message", tellOfChange);
+
 export const senderOf = ({ ledger, name, caller }: About) => `${ledger} ${name} ${caller}`;
 
-async function inStore<Result>(mode: IDBTransactionMode, act: (store: IDBObjectStore) => IDBRequest<Result>): Promise<Result> {
+async function inStore<Result>(mode: IDBTransactionMode, act: (writes: IDBObjectStore) => IDBRequest<Result>): Promise<Result> {
   const database = await new Promise<IDBDatabase>((resolve, reject) => {
     const opening = indexedDB.open("tidewater");
     opening.onupgradeneeded = () => opening.result.createObjectStore("writes", { keyPath: "id" }).createIndex("sender", "sender");
@@ -38,6 +45,12 @@ async function inStore<Result>(mode: IDBTransactionMode, act: (store: IDBObjectS
     transaction.oncomplete = () => resolve(request.result);
     transaction.onabort = () => reject(transaction.error);
   }).finally(() => database.close());
+}
+
+async function change<Result>(act: (writes: IDBObjectStore) => IDBRequest<Result>): Promise<void> {
+  await inStore("readwrite", act);
+  otherTabs.postMessage(null);
+  tellOfChange();
 }
 
 const bytesOf = (text: string) => new TextEncoder().encode(text);
@@ -59,13 +72,13 @@ export async function keep(write: Write): Promise<void> {
   try {
     const [{ id, sender, title }, iv] = [write, crypto.getRandomValues(new Uint8Array(12))];
     const encrypted = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, await keyOf(write), bytesOf(JSON.stringify(write)));
-    await inStore("readwrite", (store) => store.put({ id, sender, title, iv, encrypted } satisfies Stored));
+    await change((writes) => writes.put({ id, sender, title, iv, encrypted } satisfies Stored));
   } catch (cause) {
     throw new Unsendable(`This browser cannot store the write until its receipt comes (${(cause as Error | null)?.message}). Let this site store data.`);
   }
 }
 
-export const forget = ({ id }: Label) => inStore("readwrite", (store) => store.delete(id));
+export const forget = ({ id }: Label) => change((writes) => writes.delete(id));
 
 async function decrypt(stored: Stored): Promise<Write> {
   const plain = await crypto.subtle.decrypt({ name: "AES-GCM", iv: stored.iv }, await keyOf(stored), stored.encrypted);
@@ -77,7 +90,7 @@ async function decrypt(stored: Stored): Promise<Write> {
  * It finds none in a browser that stores nothing, since that has sent none.
  */
 export async function unfinished(about: About): Promise<(Write | Label)[]> {
-  const all = await inStore<Stored[]>("readonly", (store) => store.index("sender").getAll(senderOf(about))).catch((): Stored[] => []);
+  const all = await inStore<Stored[]>("readonly", (writes) => writes.index("sender").getAll(senderOf(about))).catch((): Stored[] => []);
   return Promise.all(all.map((stored) => decrypt(stored).catch((): Label => stored)));
 }
 

@@ -1,5 +1,6 @@
-import { type Credit, get, type Item, type ListPage, type Step } from "./api";
-import { card, type Column, type Content, h, quiet, table } from "./dom";
+import { type Credit, get, type Item, type ListPage, type Purchases, type Step } from "./api";
+import { firstWaiting, waitingNotice } from "./approvals";
+import { address, card, type Column, type Content, h, link, quiet, table } from "./dom";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink, titleOf } from "./particulars";
 import { awaited, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
@@ -9,12 +10,25 @@ import { capital, moment, percent } from "./words";
 export function workPage(visit: Visit): Content {
   const { name } = visit.about;
   const issues = async () => (await Promise.all([loadSteps(visit.about, { kind: "bill" }), loadSteps(visit.about, { kind: "credit" })])).flat();
+  const issued = (page: Page) => (page.items.length > 0 || emptyPage(visit, "issued", page.next)) && card(`Bills that ${name} has issued`, rows(visit, "issued", page));
   return [
     h("div", "row spread", h("h1", "", "Our documents"), live(visit, 15, issues, (steps) => stepButtons(visit.about, steps, () => ({ given: {} }), "primary"))),
-    list(visit, "awaiting", `Awaiting ${name}`, "Nothing is waiting."),
-    list(visit, "held", `Bills that ${name} holds, and its open credits`, "There are none."),
-    list(visit, "issued", `Bills that ${name} has issued`),
+    card(`Awaiting ${name}`, awaiting(visit)),
+    card(`Bills that ${name} holds, and its open credits`, live(visit, 3, () => loadPage(visit, "held"), (page) => rows(visit, "held", page, "There are none."))),
+    live(visit, 3, () => loadPage(visit, "issued"), issued),
   ];
+}
+
+type Page = { items: Item[]; next?: string };
+
+async function loadPage(visit: Visit, which: string): Promise<Page> {
+  const { items, next } = await get<ListPage>(`lists/${which}`, { limit: 25, after: placeOf(visit, which) });
+  return { items: items ?? [], next };
+}
+
+function rows(visit: Visit, which: string, { items, next }: Page, empty?: string): Content {
+  const inNameOf = (item: Item) => item.for && quiet(`In the name of ${item.for.join(" and ")}`);
+  return [items.length > 0 ? table(items, columns("Particulars", inNameOf)) : quiet(emptyPage(visit, which, next, empty)), pager(visit, which, next)];
 }
 
 type Row = Item & { judged: Step[] };
@@ -25,34 +39,37 @@ function judge({ id, drawing, credit, for: leavers }: Item): Promise<Step[]> | S
   return credit && leavers ? askSteps({ kind: "credit", id }) : [];
 }
 
-/** list shows one of the member's lists. With no words for an empty one, that is left out. */
-function list(visit: Visit, which: string, title: string, empty?: string): Content {
+/** awaiting gathers every kind of work in one place, which is the only one that may say that there is none. */
+function awaiting(visit: Visit): Content {
+  const { name } = visit.about;
   async function load() {
-    const page = await get<ListPage>(`lists/${which}`, { limit: 25, after: placeOf(visit, which) });
-    const items = await Promise.all((page.items ?? []).map(async (item): Promise<Row> => ({ ...item, judged: awaiting ? await judge(item) : [] })));
+    const [page, purchases, instructions] = await Promise.all([loadPage(visit, "awaiting"), get<Purchases>("lists/purchases"), firstWaiting()]);
+    const unlisted = (purchases.items ?? []).filter(({ id }) => !page.items.some((item) => item.bill && item.id === id));
+    const items = await Promise.all([...unlisted, ...page.items].map(async (item): Promise<Row> => ({ ...item, judged: await judge(item) })));
     const drawnOn = [...new Set(items.flatMap(({ drawing }) => (drawing ? [drawing.credit] : [])))];
     // The position moves with every write to the ledger, and would redraw the page for nothing.
     const credits = await Promise.all(drawnOn.map(async (id) => ({ ...(await get<Credit>("credits/show", { id })), position: 0 })));
-    return { items, credits, next: page.next };
+    return { items, credits, instructions, next: page.next };
   }
-  const awaiting = which === "awaiting" ? visit.about.name : undefined;
-  const rows = ({ items, credits, next }: Awaited<ReturnType<typeof load>>) => [
-    items.length > 0 ? table(items, columnsOf(credits, awaiting)) : quiet(emptyPage(visit, which, next, empty)),
-    pager(visit, which, next),
-  ];
-  return empty ? card(title, live(visit, 3, load, rows)) : live(visit, 3, load, (data) => (data.items.length > 0 || emptyPage(visit, which, data.next)) && card(title, rows(data)));
+  return live(visit, 3, load, ({ items, credits, instructions, next }) => {
+    const duties = (item: Row) => awaited(item, name, item.judged, credits.find(({ id }) => id === item.drawing?.credit)).map((duty) => h("p", "", h("strong", "", duty)));
+    const none = items.length === 0 && emptyPage(visit, "awaiting", next, instructions.some.length > 0 ? undefined : "No document or approval is waiting.");
+    return [
+      instructions.some.map(waitingNotice),
+      instructions.more && h("p", "", link(address("approvals"), "More writes wait for approval")),
+      items.length > 0 && table(items, columns("Particulars, and what is awaited", duties)),
+      none && quiet(none),
+      pager(visit, "awaiting", next),
+    ];
+  });
 }
 
-/** columnsOf returns the columns of a list of documents, or else of what awaits a member. */
-function columnsOf(credits: Credit[], awaiting?: string): Column<Row>[] {
-  const steps = (item: Row, member: string) => awaited(item, member, item.judged, credits.find(({ id }) => id === item.drawing?.credit));
-  const duties = (item: Row) =>
-    awaiting ? steps(item, awaiting).map((step) => h("p", "", h("strong", "", step))) : item.for && quiet(`In the name of ${item.for.join(" and ")}`);
+function columns<Listed extends Item>(heading: string, more: (item: Listed) => Content): Column<Listed>[] {
   return [
     ["Kind", (item) => capital(item.kind), "optional"],
     ["Document", (item) => documentLink(item.bill ? "bill" : "credit", item.id)],
     ["State", ({ bill, credit, drawing, expired }) => [bill && stateBadge(bill.state), credit && creditBadge(credit.state, expired), drawing && drawingState(drawing)]],
-    [awaiting ? "Particulars, and what is awaited" : "Particulars", (item) => [particulars(item), duties(item)], "half"],
+    [heading, (item) => [particulars(item), more(item)], "half"],
   ];
 }
 

@@ -62,9 +62,10 @@ export async function save(page: Page, button: string, dir: string): Promise<str
   return path;
 }
 
-/** picture takes a wide and a narrow screenshot. Neither may scroll sideways, or hold an element made from data. */
+/** picture takes a wide and a narrow screenshot. Neither may scroll sideways, hold an element made from data, or show any green but that of good title. */
 export async function picture(page: Page, name: string): Promise<void> {
   assert.equal(await page.locator(":is(main, dialog) :is(img, b, script)").count(), 0);
+  assert.deepEqual((await greenTexts(page)).filter((text) => !text.startsWith("This is the bill's live document.")), []);
   for (const [shape, width] of [["narrow", 360], ["wide", 1200]] as const) {
     await page.setViewportSize({ width, height: 800 });
     await page.screenshot({ path: `build/screenshots/${name}-${shape}.png`, fullPage: (await page.locator("dialog").count()) === 0 });
@@ -86,7 +87,21 @@ export async function fillIn(page: Page, values: Record<string, string>): Promis
   await page.locator("dialog form button.primary").press("Enter");
 }
 
+/** dismiss closes the dialog with its first button, which Escape leads to if it does not close the dialog itself. */
 export async function dismiss(page: Page): Promise<void> {
   await page.keyboard.press("Escape");
+  if (await page.locator("dialog[open]").count()) await page.keyboard.press("Enter");
   await page.locator("dialog").waitFor({ state: "detached" });
+}
+
+/** greenTexts returns the text of each element that is written in green, or on green. */
+export function greenTexts(page: Page): Promise<string[]> {
+  return page.evaluate(() => {
+    const isGreen = (colour: string) => {
+      const [red = 0, green = 0, blue = 0] = colour.match(/\d+/g)?.map(Number) ?? [];
+      return green > red + 5 && green > blue + 5;
+    };
+    const green = [...document.querySelectorAll("body *")].filter((element) => [getComputedStyle(element).color, getComputedStyle(element).backgroundColor].some(isGreen));
+    return green.map((element) => element.textContent ?? "");
+  });
 }

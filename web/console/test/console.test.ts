@@ -139,7 +139,7 @@ test("only the govern token of a governing gateway can vote", async () => {
   assert.equal(network.run<{ member: string }>("verify", await save(page, "Download its receipt", network.dir), "--genesis", network.path("genesis.json")).member, "bank1");
   await follow(page, `Proposal ${proposal}`);
   await sees(page, "Safe to switch off");
-  assert.equal(await page.getByText("bear a dishonest member").count(), 0, "a decided proposal shows today's protection as its own result");
+  assert.equal(await page.getByText("if one member lies").count(), 0, "a decided proposal shows today's protection as its own result");
   await picture(page, "proposal-applied");
 });
 
@@ -157,7 +157,7 @@ test("a change of nodes that waits does not hide the margin", async (t) => {
 
   await follow(page, "Proposals");
   for (const text of ["Passed, and under way", /It waits for n4 to start.*n4 does not answer/]) await sees(page, text);
-  await sees(page, "Once this change is complete, the voters bear a dishonest member.");
+  await sees(page, "Once this change is complete, the voters are safe even if one member lies.");
   assert.equal(await page.getByText("Decided").count(), 0);
 
   await follow(page, "Network");

@@ -53,6 +53,14 @@ export class Network {
     return { url, process: child, token, client: createClient({ baseUrl: url, auth: token("write") }) };
   }
 
+  /** secondKey has a member demand two keys for some events, and returns a named token that approves them. */
+  secondKey(member: string, events: string): string {
+    const profile = join(this.dir, `${member}-checker`);
+    this.as(member, "member", "key", "add", profile);
+    this.as(member, "member", "controls", "--needs-approval", events);
+    return this.as<{ token: string }>(member, "gateway", "token", "add", "checker", "--approves", "all", "--profile", profile).token;
+  }
+
   leader(): string {
     return this.as<{ leader: string }>("bank1", "status").leader;
   }

@@ -142,10 +142,8 @@ test("of two checkers only one is told that her key approved, and nobody is offe
   const gateway = await network.gateway("bank4");
   const [bea, cara] = [await signIn(gateway, tokens[0], hash), await signIn(gateway, tokens[1], hash)];
   for (const page of [bea, cara]) await press(page, "Approve").then(() => previewed(page));
-  const [beas, caras] = [await lead(bea), await lead(cara)];
-  assert.notEqual(beas, caras);
   for (const page of [bea, cara]) await sign(page);
-  assert.deepEqual([await lead(bea), await lead(cara)], [beas, beas]);
+  for (const page of [bea, cara]) assert.match(await lead(page), /approved by key 2\)/);
   await sees(cara, "Your key did not approve it.");
   assert.equal(await bea.getByText("Your key did not approve it.").count(), 0);
   await reload(cara);
@@ -207,7 +205,7 @@ test("an empty later page does not say that the whole list is empty", async () =
   await follow(page, "Next page");
   await sees(page, "shipper1/PAGED-35");
   network.as("shipper4", "bill", "decline", "shipper1/PAGED-35");
-  const verdict = (tab: Page) => tab.getByText(/Nothing is waiting|No proposal is open|This page is empty/).innerText();
+  const verdict = (tab: Page) => tab.getByText(/is waiting|No proposal is open|This page is empty/).innerText();
   assert.match(await verdict(page), /This page is empty/);
   const after = new URLSearchParams(page.url().split("?")[1]).get("awaiting") ?? "";
   for (const hash of [`#approvals?${new URLSearchParams({ after })}`, "#proposals?open=1"]) assert.match(await verdict(await signIn(gateway, undefined, hash)), /This page is empty/);

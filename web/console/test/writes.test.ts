@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventForms } from "../src/events";
-import { at, dismiss, fillIn, follow, picture, press, reload, save, sees, signIn } from "./browser";
+import { at, dismiss, fillIn, follow, greenTexts, picture, press, reload, save, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 let network: Network;
@@ -99,7 +99,7 @@ test("a carrier issues a bill, and gets a receipt and a dossier that check its d
     await press(reader, "Check a document");
     await fillIn(reader, { "The dossier": dossier });
     await sees(reader, verdict);
-    assert.equal(await reader.locator("dialog .notice.good").count(), 0);
+    assert.equal((await greenTexts(reader)).length, 0);
   }
 });
 
@@ -292,7 +292,7 @@ test("the keyboard alone signs nothing by accident, and a bill that has moved si
   network.as("bank1", "bill", "transfer", id, "--to", "bank1:another-customer");
   await type("Tab", "Tab", "Tab", "Enter");
   await sees(page, "It is not saved.");
-  await type("Escape");
+  await type("Escape", "Enter");
   await page.waitForFunction(() => document.activeElement?.textContent === "Transfer");
   assert.equal(show("bill", id).holder, "bank1:another-customer");
 });
@@ -309,7 +309,7 @@ test("a clerk files, and a checker reads, cancels and approves", async () => {
   await act(alice, "Transfer", { "New holder": "bank2", "Its customer": "<b>7</b>" });
   const bob = await clerk(gateway, "#approvals", token("bob", "--approves", "bill", "--profile", profile));
   const transfer = "Transfer bill shipper1/DUAL to bank2:<b>7</b>.";
-  for (const text of [transfer, "Approves: bill"]) await sees(bob, text);
+  for (const text of [transfer, "Approves: Every step of a bill"]) await sees(bob, text);
   await picture(bob, "approvals");
   await sees(alice, "Waiting for approval:");
   for (const page of [alice, bob]) await follow(page, transfer);
@@ -349,10 +349,8 @@ test("a clerk who agreed only to file a write never saves it, though it needs no
   await sees(page, "Signing only files it.");
   demand("bill.issue");
   await press(page, "Sign and file");
-  await sees(page, /It no longer needs a second key|^Saved/);
+  await sees(page, /filed as instruction|^Saved/);
   assert.equal(show("bill", id).holder, "shipper4");
-  await press(page, "Sign and send");
-  await sees(page, /^Saved\.$/);
 
   demand("bill.transfer");
   const late = issue("LIFTED-LATE", "shipper4");
@@ -367,10 +365,7 @@ test("a clerk who agreed only to file a write never saves it, though it needs no
 
 /** underDualControl has a member demand two keys for every event. Its result takes a step: the clerk files it, and the checker approves it. */
 async function underDualControl(member: string) {
-  const profile = join(network.dir, `${member}-checker`);
-  network.as(member, "member", "key", "add", profile);
-  network.as(member, "member", "controls", "--needs-approval", "all");
-  const { token } = network.as<{ token: string }>(member, "gateway", "token", "add", "checker", "--approves", "all", "--profile", profile);
+  const token = network.secondKey(member, "all");
   const gateway = await network.gateway(member);
   const [files, checks] = await Promise.all([clerk(gateway, "#work"), clerk(gateway, "#approvals", token)]);
   for (const page of [files, checks]) await sees(page, "Our documents");
