@@ -41,25 +41,26 @@ type fakes struct {
 	guide   *detour.Guide // of all nodes
 	detours atomic.Int64  // that have been asked for
 
-	mu        sync.Mutex
-	follows   bool // they take After, whose rule onWrite must then keep
-	term      uint64
-	leader    string
-	astray    map[string]bool             // they know no leader
-	outlooks  map[string]protocol.Outlook // of those that have their own; without the directory
-	queueEnd  *time.Time                  // when the leader will have saved all that it has; nil for nodes that give no credit
-	entered   []string                    // the node that each request came to
-	dead      map[string]bool             // they refuse connections
-	paused    map[string]bool             // they say nothing
-	serving   int                         // connections that are open
-	conns     []*fakeConn
-	directory *governance.Directory
-	set       entry.NodeSet
-	links     []entry.Link
-	entries   [][]byte
-	tree      merkle.Tree
-	saved     map[string]uint64 // by member and body
-	requests  []*entry.Request
+	mu         sync.Mutex
+	follows    bool       // they take After, whose rule onWrite must then keep
+	ledgerTime entry.Time // that their pulses give as settled; with 0 they take no extras
+	term       uint64
+	leader     string
+	astray     map[string]bool             // they know no leader
+	outlooks   map[string]protocol.Outlook // of those that have their own; without the directory
+	queueEnd   *time.Time                  // when the leader will have saved all that it has; nil for nodes that give no credit
+	entered    []string                    // the node that each request came to
+	dead       map[string]bool             // they refuse connections
+	paused     map[string]bool             // they say nothing
+	serving    int                         // connections that are open
+	conns      []*fakeConn
+	directory  *governance.Directory
+	set        entry.NodeSet
+	links      []entry.Link
+	entries    [][]byte
+	tree       merkle.Tree
+	saved      map[string]uint64 // by member and body
+	requests   []*entry.Request
 	// onWrite replaces the honest answer to a write, and onCall that to any other call if it returns true.
 	seal    *entry.Seal // for the next entry
 	onWrite func(*fakeCall, *entry.Request)
@@ -85,8 +86,17 @@ type fakeCall struct {
 func newFakes(t *testing.T) *fakes { return newFakesOf(t, 3) }
 
 func newFakesOf(t *testing.T, nodes int) *fakes {
+	return newFakesFor(t, governancetest.New(1, 12, nodes))
+}
+
+// newFakesAt founds the ledger under a version of the rules.
+func newFakesAt(t *testing.T, version int) *fakes {
+	return newFakesFor(t, governancetest.NewWith(1, 12, 3, func(c *governance.Charter) { c.ApplyVersion = version }))
+}
+
+func newFakesFor(t *testing.T, people *governancetest.Consortium) *fakes {
 	f := &fakes{
-		Consortium: governancetest.New(1, 12, nodes), t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
+		Consortium: people, t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
 		dead: map[string]bool{}, paused: map[string]bool{}, saved: map[string]uint64{}, guide: &detour.Guide{Limit: detour.MaxOpen},
 	}
 	f.directory, f.set = f.Genesis.Roster().Directory(), f.Genesis.FirstSet()
@@ -277,7 +287,7 @@ func (f *fakes) handle(call *fakeCall) {
 func (c *fakeCall) pulse() {
 	if i := slices.Index(c.watches, c); i >= 0 {
 		c.watches = slices.Delete(c.watches, i, i+1)
-		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now().Add(c.fakes.ahead[c.node])})
+		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now().Add(c.fakes.ahead[c.node]), Settled: c.fakes.ledgerTime})
 	}
 }
 

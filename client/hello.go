@@ -13,7 +13,7 @@ const greetEvery = time.Minute
 
 // greet tells the node what it should know of this client. It is the link's first call.
 func (l *link) greet() {
-	hello := protocol.Hello{Fences: true, Renews: true, Crowding: true, Rivals: !l.node.trusted, Clock: entry.TimeOf(time.Now())}
+	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Rivals: !l.node.trusted, Clock: entry.TimeOf(time.Now())}
 	_, _ = l.send(protocol.KindHello, protocol.JSON(hello), openCall{waiter: greeting{l}})
 }
 

@@ -31,7 +31,7 @@ func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) {
 			t.Parallel()
 			options := client.Options{Timeout: time.Hour, MaxBatch: []int{client.DefaultBatch, client.DefaultBatch, 3, 1}[seed%4]}
 			bubble.Run(t, func(t *testing.T) {
-				nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(seed, 1)))
+				nodes := newUnreliable(newFakesAt(t, 6-int(seed/4%4/3)), rand.New(rand.NewPCG(seed, 1)))
 				nodes.follows = seed/16%2 == 1
 				callers := &callers{t: t, client: nodes.openShipper(options), maxBatch: options.MaxBatch, random: rand.New(rand.NewPCG(seed, 2))}
 				var rounds [][]*modelCall
@@ -159,8 +159,8 @@ func (u *unreliable) judgeCalls(calls []*modelCall) (broken error) {
 			if !ok || later.repeat || later.write.Document != call.write.Document && !together || passed.position > made.position {
 				continue
 			}
-			// Nothing can stop a stray copy of a write that has ended in doubt, unless it shows what came after.
-			if call.failure == nil || slices.ContainsFunc(made.request.Bodies, func(b []byte) bool { return bytes.Equal(b, laterBody) }) {
+			// A fence may come too late for a stray copy of a write that has ended in doubt, unless it shows what came after.
+			if call.failure == nil || u.ledgerTime != 0 || slices.ContainsFunc(made.request.Bodies, func(b []byte) bool { return bytes.Equal(b, laterBody) }) {
 				report("out of order: %s is at position %d, and %s at %d", call.name, made.position, later.name, passed.position)
 			}
 		}

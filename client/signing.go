@@ -88,6 +88,7 @@ func errCannotSign(cause error) *Error {
 func (f *flight) sign() (err error) {
 	if signed := f.Writes[0].Call.Owner.(*submission).signed; signed != nil {
 		f.request = *signed
+		f.request.Serial = f.Extras.Serial // which needs no signature
 		return nil
 	}
 	c := f.writer.client
@@ -95,7 +96,7 @@ func (f *flight) sign() (err error) {
 	if f.Writes[0].Governing {
 		key, number = c.profile.GovernanceKey, c.profile.GovernanceKeyNumber
 	}
-	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
+	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Extras: f.Extras, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)
 	}

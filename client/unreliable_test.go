@@ -50,6 +50,7 @@ func newUnreliable(f *fakes, random *rand.Rand) *unreliable {
 		f.entries, f.tree, f.onWrite = nil, merkle.Tree{}, u.take
 		must(0, u.machine.Apply(must(u.machine.PrepareEntries([][]byte{f.Genesis.Entry()}, false))[0], &f.tree))
 		u.machine.Commit(f.append(f.Genesis.Entry()) + 1)
+		f.ledgerTime = u.machine.Settled()
 		u.filler = u.machine.PrepareRequest(&entry.Request{Member: "nobody", Bodies: [][]byte{{0}}})
 	})
 	return u
@@ -180,11 +181,14 @@ func (u *unreliable) judgeBadly(q *entry.Request, after protocol.RequestIDs, fat
 func (u *unreliable) judge(q *entry.Request, turn *state.Turn, doubtful bool) *protocol.WriteReply {
 	reply := &protocol.WriteReply{Size: u.tree.Size(), Time: u.now()}
 	request := u.machine.PrepareRequest(q)
-	request.Fences, request.Renews = true, true
+	request.Fences = true
 	unit, outcomes := u.machine.BuildFor(u, turn, request, reply.Time)
 	if unit != nil {
 		for _, e := range unit.Entries {
 			u.append(e)
+		}
+		if u.machine.Roster().Has(governance.Guards) {
+			u.ledgerTime = u.machine.Time()
 		}
 		reply.Proof = must(merkle.ProveRange(&u.tree, reply.Size, u.tree.Size(), u.tree.Size()))
 	}

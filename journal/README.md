@@ -122,6 +122,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The client's side of the write path](decisions/client.md) | A client keeps its backlog to itself, lets new writes pass it, and leaves a stuck node only for one that has answered a read. |
 | [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |
 | [What a write costs its client](decisions/client-cost.md) | The calling goroutine signs and writes to the socket itself, since waking a thread costs as much as a signature. |
+| [Guards](decisions/guards.md) | A client numbers its requests, and a later write leaves its number in a row, which stops that client's late copies and nobody else's. |
 | [The outbox](decisions/outbox.md) | The SDK's write path is a pure package. It sends three requests in each wait, and gives old writes a lane of their own. |
 | [Keys in an HSM](decisions/keys-in-an-hsm.md) | A child program loads the vendor's module, and is replaced after any failure. Two requests may wait for the key, and the other writes gather meanwhile. |
 | [An offline governance key](decisions/offline-governance-key.md) | Any write of governance can travel as a file, and the signer reads only what follows from the bytes that it signs. |

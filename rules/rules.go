@@ -19,6 +19,7 @@ const (
 	InstructionPrefix = 'i'
 	RecordPrefix      = 'k'
 	BystandersPrefix  = 'n'
+	GuardPrefix       = 'q'
 	ReferencePrefix   = 'r'
 	// IndexPrefix marks rows that a node derives from the others. They stay out of the state digest
 	// and of snapshots, and no rule reads them.

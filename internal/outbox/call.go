@@ -35,13 +35,13 @@ type Write struct {
 	Rebuff    *Rebuff // for the owner's use
 
 	finished   bool
-	stopped    bool       // the leader may have taken its last copy for a stray, so the next must expire as late as it can
-	epoch      entry.Time // once it has been stopped, the ledger time at which the outbox's clock began
+	numbered   bool       // a copy has left with a serial
 	unanswered int        // copies that were sent, and of which no node has said that they made no entry
 	until      entry.Time // the latest expiry of any copy
 	batch      *batch     // that has it now
 	touches    []touch    // none once it holds no later write back
 	ownTouches [2]touch
+	fenceState
 }
 
 // Rebuff is what nodes have said against the requests that began with a write, without judging them.
@@ -78,7 +78,12 @@ func (o *Outbox) finish(w *Write, certain bool) bool {
 		return false
 	}
 	if w.finished = true; !certain && w.unanswered > 0 {
-		o.strays.note(w)
+		if w.numbered {
+			o.guards.note(w)
+		}
+		if w.fenced {
+			o.fences.note(w)
+		}
 	}
 	o.precedence.leave(w)
 	o.pending -= w.cost()

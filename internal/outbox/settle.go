@@ -133,7 +133,7 @@ func recheck(f *Flight, writes []*Write) *Flight {
 	if len(writes) == 0 {
 		return nil
 	}
-	unchecked := &Flight{Expiry: f.Expiry, from: f.from, round: f.round, checking: true}
+	unchecked := &Flight{Expiry: f.Expiry, Extras: f.Extras, from: f.from, round: f.round, checking: true}
 	f.part(&unchecked.batch, writes).unordered = true
 	for _, w := range writes {
 		w.unanswered++

@@ -2,13 +2,14 @@ package protocol
 
 import "tidewater.example/tidewater/entry"
 
-// Hello is what a client says of itself, in its first call on a connection. A node of release 0.3.0 calls it invalid.
+// Hello is what a client says of itself, in its first call on a connection.
 type Hello struct {
-	// Fences promises that the client sets fences, so that the leader may spare its requests the strict rule for stray copies.
+	// Fences promises that the client sets fences where its requests have no serial. Renews promises that it signs a write
+	// which a fence has cut short again, with a later expiry. A client must promise both or neither.
 	Fences bool `json:"fences"`
-	// Renews promises that the client signs a write that was cut short again with a later expiry. Only then may a fence
-	// stop its earlier requests on the same document.
 	Renews bool `json:"renews,omitempty"`
+	// Extras asks to be told in each Pulse whether requests may have extras.
+	Extras bool `json:"extras,omitempty"`
 	// Crowding asks to be told in each Pulse if the node's link to its leader is full.
 	Crowding bool `json:"crowding,omitempty"`
 	// Rivals asks for the proof of each conflict that one entry can show.

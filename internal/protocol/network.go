@@ -52,12 +52,26 @@ type Pulse struct {
 	Time entry.Time
 	// Crowded says that the path between the node and its leader is full. Only a client that has asked in its Hello is told.
 	Crowded bool
+	// Settled is the committed ledger time, which no later entry goes back on. It is 0 until requests may have extras, and unless the client has asked.
+	Settled entry.Time
 }
+
+// The flags with which a Pulse may end.
+const (
+	pulseCrowded = 1 << iota
+	pulseSettled
+)
 
 // Append appends the reply.
 func (p *Pulse) Append(b []byte) []byte {
+	var flags byte
 	if b = entry.AppendTime(p.append(b), p.Time); p.Crowded {
-		return append(b, 1)
+		flags = pulseCrowded
+	}
+	if p.Settled != 0 {
+		return entry.AppendTime(append(b, flags|pulseSettled), p.Settled)
+	} else if p.Crowded {
+		return append(b, flags)
 	}
 	return b
 }
@@ -66,8 +80,14 @@ func (p *Pulse) Append(b []byte) []byte {
 func ParsePulse(b []byte) (Pulse, error) {
 	r := entry.NewReader(b)
 	p := Pulse{Outlook: readOutlook(&r), Time: r.Time()}
-	if r.Len() > 0 && b[len(b)-1] == 1 {
-		p.Crowded = r.Byte() == 1
+	if r.Len() > 0 {
+		flags := r.Below(2 * pulseSettled)
+		if p.Crowded = flags&pulseCrowded != 0; flags&pulseSettled != 0 {
+			p.Settled = r.Time()
+		}
+		if flags == 0 || flags&pulseSettled != 0 && p.Settled == 0 {
+			r.Failf("it spells out a field that is zero")
+		}
 	}
 	return p, r.Finish("pulse")
 }

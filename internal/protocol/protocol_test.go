@@ -55,7 +55,7 @@ var formats = []struct {
 	{&EventsReply{EntriesReply: EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Proof: hashes, Certificate: certificate}, Keys: []uint32{2}}, reparse(ParseEventsReply)},
 	{&EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Positions: []uint64{4}, Proof: hashes, Certificate: certificate}, reparse(ParseEntriesReply)},
 	{&Watch{outlook, time.Second}, reparse(ParseWatch)},
-	{&Pulse{outlook, 99, false}, reparse(ParsePulse)},
+	{&Pulse{outlook, 99, false, 0}, reparse(ParsePulse)},
 	{&Failure{CodeUnavailable, "why", DetailMending}, reparse(byValue(ParseFailure))},
 	{certificate, reparse(byValue(ParseCertificate))},
 	{&List{fresh, 'h', "bank1", 'b', []byte("k"), 10}, reparse(ParseList)},

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"time"
 
 	"slices"
 
@@ -40,6 +41,9 @@ const (
 	// RuleDisputed is for a write that the leader has refused, though the node's own state gives no ground for that.
 	RuleDisputed = "disputed"
 )
+
+// RequestLifetime is the longest, in ledger time, that the SDK lets a request live.
+const RequestLifetime = 30 * time.Second
 
 // RuleOtherFormat is the "not now" of a request whose extras do not fit the version of the rules in force.
 const RuleOtherFormat = "other-format"

@@ -494,10 +494,10 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 - [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
-- [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write (open)](client/core8-cancelled-writes-push-expiry.md)
+- [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write](client/core8-cancelled-writes-push-expiry.md)
 - [A running gateway goes back on a read-only profile (open)](client/cli8-read-only-session-goes-back.md)
-- [A writer key can hold off its own revocation, and stop its member's other keys (open)](client/core8-fences-block-revocation.md)
-- [One client's timeouts shut a second client of that profile out of a record (open)](client/core8-fences-starve-second-client.md)
+- [A writer key can hold off its own revocation, and stop its member's other keys](client/core8-fences-block-revocation.md)
+- [One client's timeouts shut a second client of that profile out of a record](client/core8-fences-starve-second-client.md)
 - [After an accepted loss, a checked feed stalls though a majority is up (open)](client/op8-feed-past-loss-never-agrees.md)
 - [A node that is restarted while it rebuilds its state carries no detours (open)](client/path8-restart-in-replay-is-no-guide.md)
 - [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)

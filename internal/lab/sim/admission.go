@@ -88,7 +88,7 @@ func (w *world) hear(p *process, now replica.Now, t *admission.Ticket[arrival]) 
 		request := new(entry.Request)
 		must(request.Parse(encoded))
 		r := p.state.PrepareRequest(request)
-		r.Fences, r.Renews, prepared = b.Fences, b.Renews, append(prepared, r)
+		r.Fences, prepared = b.Fences, append(prepared, r)
 	}
 	size := p.judge.Hear(now, p.Replica, nil, b.from, &b.Forward, prepared)
 	if p.queue.Applied(t, size); size > 0 {

@@ -17,6 +17,7 @@ import (
 // leads, so that its log grows however bad the links are.
 type clients struct {
 	references     int
+	senders        int
 	sent           []*entry.Request
 	lastCall       *call
 	forgedVerdicts bool // a leader has made one up

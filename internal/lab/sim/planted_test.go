@@ -39,6 +39,14 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	// The leader judges a request ahead of one that it follows.
 	{"after-ignored", []edit{inIntake("judge.go", "if !j.settled.hasAll(r.term, awaited) {", "if !j.settled.hasAll(r.term, awaited[:0]) {")}},
+	// A client forgets the writes that it has given up.
+	{"no-guards", []edit{{"internal/outbox/call.go", "if w.numbered {", "if false {"}}},
+	// A guard stops only the write on its own subject, and not those ahead of that in a stray.
+	{"marks-stop-one-write", []edit{{"internal/node/state/overtake.go", "q.lastUsed = m.lastMarked(q.s)", "q.lastUsed = 0"}}},
+	// Only the leader that saves a guard knows of it.
+	{"horizon-in-memory", []edit{{"internal/node/state/guards.go", "horizon = entry.Time(m.numberAt(s.appendHorizonKey(m.txn.lend(markKeyRoom))))", "horizon = s.extras.GuardUntil"}}},
+	// The vote for version 6 frees the strays that fences have held back.
+	{"fences-end-unguarded", []edit{{"internal/node/state/fences_version5.go", "q.outdated = promised", "q.outdated = false"}}},
 	// New writes wait in one line with the backlog.
 	{"one-line", []edit{{"internal/node/admission/queue.go", "l := q.lineOf(name)", "l := q.lineOf(Line{Member: name.Member})"}}},
 	// A new leader takes a request for settled, though its log lacks that.

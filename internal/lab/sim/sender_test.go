@@ -16,12 +16,14 @@ import (
 // sender is a client around the SDK's outbox. It stands in for the SDK's connections and its choice of a node.
 type sender struct {
 	*world
-	member string
-	box    *outbox.Outbox
-	entry  *process // or nil
-	term   uint64   // of its leader
-	wakeAt time.Duration
-	writes []*submitted // by their Index in the outbox
+	member   string
+	maxBatch int
+	box      *outbox.Outbox
+	entry    *process // or nil
+	term     uint64   // of its leader
+	wakeAt   time.Duration
+	writes   []*submitted       // by their Index in the outbox
+	detain   func(*flight) bool // may keep a flight from its node; nil in most runs
 }
 
 // submitted is a write, and what its caller has been told.
@@ -29,22 +31,24 @@ type submitted struct {
 	entry.Write
 	began, ended time.Duration
 	saved        bool
+	inDoubt      bool // some call of it has ended while a copy had no answer
 }
 
 // padding is every write's body, as far as the outbox knows. So a few dozen fill its windows.
 var padding = make([]byte, 10_000)
 
 func (w *world) newSender(member string) *sender {
-	s := &sender{world: w, member: member}
+	s := &sender{world: w, member: member, maxBatch: oneOf(w.random, 1, 200, 200)}
+	w.senders++
 	s.box = outbox.New(outbox.Config{
-		MaxBatch: oneOf(w.random, 1, 200, 200), Timeout: oneOf(w.random, 300*ms, 3000*ms), Random: w.random, Landed: func(*outbox.Flight) {},
+		Client: entry.ClientID{byte(w.senders)}, MaxBatch: s.maxBatch, Timeout: oneOf(w.random, 300*ms, 3000*ms), Random: w.random, Landed: func(*outbox.Flight) {},
 	})
 	w.repeat(20*ms, func() bool { s.tick(); return true })
 	return s
 }
 
 // submit makes a call with an append to each key.
-func (s *sender) submit(timed bool, keys ...string) {
+func (s *sender) submit(timed bool, keys ...string) *outbox.Call {
 	c := &outbox.Call{Timed: timed}
 	c.Grow(len(keys))
 	for _, key := range keys {
@@ -57,13 +61,18 @@ func (s *sender) submit(timed bool, keys ...string) {
 	}
 	s.box.Submit(s.now, c)
 	s.takeOff()
+	return c
+}
+
+func (s *sender) giveUp(c *outbox.Call) {
+	s.count("calls given up")
+	s.box.Abandon(c, func(write *outbox.Write) { s.end(write, false) })
 }
 
 func (s *sender) tick() {
 	overdue, _ := s.box.Tick(s.now)
 	for _, c := range overdue {
-		s.count("calls given up")
-		s.box.Abandon(c, func(write *outbox.Write) { s.end(write, false) })
+		s.giveUp(c)
 	}
 	serving := s.where(func(m *machine) bool {
 		p := m.process
@@ -86,7 +95,7 @@ func (s *sender) tick() {
 
 func (s *sender) takeOff() {
 	for s.box.Due() <= s.now {
-		for _, f := range s.box.TakeOff(s.now, outbox.Node{Time: s.entry.Date(), Follows: true}, nil) {
+		for _, f := range s.box.TakeOff(s.now, outbox.Node{Time: s.entry.Date(), Settled: s.entry.state.Settled(), Follows: true}, nil) {
 			s.send(f)
 		}
 	}
@@ -116,12 +125,19 @@ func (s *sender) send(sent *outbox.Flight) {
 		earlier = append(earlier, other.Owner.(*flight).id)
 	}
 	request := s.consortium.Request(s.member, sent.Expiry, writes...)
+	if request.Extras = sent.Extras; request.IsGuard() {
+		s.count("guards")
+		request.Sign(s.consortium.Genesis.ID(), s.consortium.Member(s.member).Writer)
+	}
 	f := &flight{sender: s, sent: sent, node: s.entry, id: protocol.IDOf(&request.Signature, earlier)}
-	f.Forward = intake.Forward{Line: s.member, Old: sent.Old, Writes: len(writes), Requests: [][]byte{request.Append(nil)}, Fences: true, Renews: true}
+	f.Forward = intake.Forward{Line: s.member, Old: sent.Old, Writes: len(writes), Requests: [][]byte{request.Append(nil)}, Fences: true}
 	if sent.Owner, f.Owner = f, f; earlier != nil {
 		f.After = []protocol.RequestIDs{earlier}
 	}
 	s.logf("%s sends %v", s.member, f)
+	if s.detain != nil && s.detain(f) {
+		return
+	}
 	s.after(ms/4, func() {
 		s.input(f.node, func(now replica.Now) {
 			if f.node.desk.Accept(now.Elapsed, &f.Batch) {
@@ -165,7 +181,7 @@ func (f *flight) answered(w *world, p *process) {
 	for _, e := range f.Verdict.Exceptions {
 		switch expired := f.Verdict.Time > f.sent.Expiry; {
 		case e.Why == intake.Earlier:
-		case e.Why == intake.Unreached || expired || e.Why == intake.NotNow && f.MayBeSaved:
+		case e.Why == intake.Unreached || expired || e.Why == intake.NotNow && (f.MayBeSaved || e.Rule == protocol.RuleOtherFormat):
 			w.count("writes sent again")
 			fates[e.Write], setback = outbox.Fate{Step: outbox.Again, Harmless: !f.MayBeSaved, CutShort: e.Why == intake.Unreached && !f.MayBeSaved}, outbox.Pause
 		case e.Why == intake.NotNow:
@@ -201,7 +217,7 @@ func (f *flight) settle(fates []outbox.Fate, setback outbox.Setback) {
 func (s *sender) end(ended *outbox.Write, saved bool) {
 	write := s.writes[ended.Index]
 	_, mayBeSaved := ended.Recheck()
-	if write.ended, write.saved = s.now, saved; !saved && !mayBeSaved {
+	if write.ended, write.saved, write.inDoubt = s.now, saved, write.inDoubt || mayBeSaved; !saved && !write.inDoubt {
 		s.sawDenial("the outbox of "+s.member, string(write.Body()), toldNotNow)
 	} else if saved && !s.isCertified(string(write.Body())) {
 		fail("saved-is-saved", "%s is told that %s is saved, with %v certified", s.member, write.Ref, s.top)
@@ -216,12 +232,18 @@ func (w *world) isCertified(body string) bool {
 	return r != nil
 }
 
-// checkOrder demands that no write has passed an earlier one on its key. One that had been given up need not be saved.
-func (s *sender) checkOrder() {
-	positions, last := map[string]uint64{}, map[string]uint64{}
-	for r := s.top; r != nil; r = r.parent {
+// positions returns where each certified write is, by its body.
+func (w *world) positions() map[string]uint64 {
+	positions := map[string]uint64{}
+	for r := w.top; r != nil; r = r.parent {
 		positions[r.body] = r.size - 1
 	}
+	return positions
+}
+
+// checkOrder demands that no write has passed an earlier one on its key. One that had been given up need not be saved.
+func (s *sender) checkOrder() {
+	positions, last := s.positions(), map[string]uint64{}
 	for _, write := range s.writes {
 		position := positions[string(write.Body())]
 		if position > 0 && position < last[write.Document] {

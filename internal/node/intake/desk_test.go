@@ -259,7 +259,7 @@ func TestADeskTellsWhenOnlyItsWritesGoUnanswered(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	sample := &Message{
-		Forwards: []Forward{{ID: 1, Line: "bank1", Old: true, Writes: 2, Requests: [][]byte{{1}, {2, 3}}, Fences: true, Renews: true, After: []protocol.RequestIDs{nil, {{4}, {5}}},
+		Forwards: []Forward{{ID: 1, Line: "bank1", Old: true, Writes: 2, Requests: [][]byte{{1}, {2, 3}}, Fences: true, After: []protocol.RequestIDs{nil, {{4}, {5}}},
 			Settled: []uint16{0, 2}, SettledAt: Point{1, 2, merkle.Hash{3}}}},
 		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}, {Write: 2, Why: Unreached}}}},
 		At:       Point{6, 7, merkle.Hash{8}},

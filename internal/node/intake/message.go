@@ -17,8 +17,7 @@ type Forward struct {
 	Old      bool     // its writes come out of a client's backlog, and wait apart from that line's new ones
 	Writes   int      // in all its requests
 	Requests [][]byte // each an encoded entry.Request, whose signature the leader must check
-	Fences   bool     // its client stops its own late copies: see "Stray copies" in docs/wire.md
-	Renews   bool     // its client also renews the expiry of a write that a fence has stopped
+	Fences   bool     // its client counts on fences: see "Stray copies" in docs/wire.md
 	// After has, for each request, the earlier ones that it follows. It may be shorter than Requests.
 	After []protocol.RequestIDs
 	// Settled is nil, or has a bit for each id of After. It is set if an earlier leader has settled that request in the log up to SettledAt.
@@ -28,11 +27,10 @@ type Forward struct {
 	Hurries []uint64
 }
 
-// oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
+// oldSuffix ends the name of the line under which old writes travel.
 const oldSuffix = " old"
 
-// renewsSuffix comes before oldSuffix, and carries Forward.Renews. A leader of release 0.4.0 would reject a new field,
-// but takes this for another line.
+// renewsSuffix comes before oldSuffix, and carries Forward.Fences. Nodes of release 0.5.0 need that said twice.
 const renewsSuffix = " renews"
 
 // weightBytes is how many bytes count as much as a write, so that one figure bounds both.
@@ -99,7 +97,7 @@ const (
 	Disputed             // Review finds no ground for the leader's refusal, so the client is told "unknown"
 )
 
-// nowhere is a position that no ledger has. Unreached travels as Earlier at this position, as nodes of release 0.3.0 expect.
+// nowhere is a position that no ledger has. Unreached travels as Earlier at this position, as nodes of release 0.5.0 expect.
 const nowhere = math.MaxInt64
 
 // Exception is a write that made no entry.
@@ -139,7 +137,7 @@ func (m *Message) Append(b []byte) []byte {
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
 		line := f.Line
-		if f.Renews {
+		if f.Fences {
 			line += renewsSuffix
 		}
 		if f.Old {
@@ -152,7 +150,7 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	}
 	b = m.appendVerdicts(b)
-	// This part comes last and may be missing, since nodes of release 0.3.0 neither send nor take it.
+	// This part comes last and may be missing.
 	if slices.ContainsFunc(m.Forwards, func(f Forward) bool { return f.Fences || f.After != nil }) {
 		for i := range m.Forwards {
 			f := &m.Forwards[i]
@@ -213,7 +211,7 @@ func Decode(b []byte) (*Message, error) {
 		f := &m.Forwards[i]
 		f.ID, f.Line, f.Writes = r.Uint(), r.Text(maxLineLength), int(r.Below(MaxBatchWrites+1))
 		f.Line, f.Old = strings.CutSuffix(f.Line, oldSuffix)
-		f.Line, f.Renews = strings.CutSuffix(f.Line, renewsSuffix)
+		f.Line, f.Fences = strings.CutSuffix(f.Line, renewsSuffix)
 		f.Requests = listOf[[]byte](&r, f.Writes)
 		for j := range f.Requests {
 			f.Requests[j] = r.Bytes(maxRequestSize)
@@ -238,7 +236,8 @@ func Decode(b []byte) (*Message, error) {
 	if r.Len() > 0 {
 		for i := range m.Forwards {
 			f := &m.Forwards[i]
-			f.Fences, f.After = r.Bool(), listOf[protocol.RequestIDs](&r, len(f.Requests))
+			r.Bool() // as renewsSuffix has said
+			f.After = listOf[protocol.RequestIDs](&r, len(f.Requests))
 			for j := range f.After {
 				f.After[j] = protocol.ReadRequestIDs(&r)
 			}

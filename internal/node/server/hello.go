@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/version"
 )
 
 // maxHelloSize keeps the call quick, since it is answered on the goroutine that reads the connection.
@@ -40,15 +41,14 @@ func (c *session) tellClock() {
 	}
 }
 
-// fences tells whether the leader is to hear that this client sets fences. Until version 4 is in force the
-// leader may run release 0.3.0, which cannot parse that.
-func (c *session) fences() bool {
+// fences tells whether the client has promised to set fences. One of release 0.4.0 promises no renewal, and so could be stopped for good.
+func (c *session) fences() (bool, error) {
 	hello := c.hello.Load()
-	return hello != nil && hello.Fences && c.roster.ApplyVersion >= 4
+	if hello != nil && hello.Fences && !hello.Renews {
+		return false, protocol.Failf(protocol.CodeInvalid, "node %s runs release %s, which takes writes only from clients of release 0.5.0 or later: upgrade this program", c.Name, version.Code)
+	}
+	return hello != nil && hello.Fences, nil
 }
-
-// renews tells whether the client sets fences, and gets past one that has stopped a write which it still wants.
-func (c *session) renews() bool { return c.fences() && c.hello.Load().Renews }
 
 // getsRivals tells whether the client has asked for the entries behind its conflicts, and may read any entry.
 func (c *session) getsRivals() bool {

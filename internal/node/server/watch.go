@@ -63,6 +63,9 @@ func (c *session) pulse() *protocol.Pulse {
 		pace := c.Pipeline.Mesh.Pace(pulse.Leader)
 		pulse.Crowded = pace.Crowded && pace.Datagrams // on strands, a stall beyond a proxy looks the same
 	}
+	if hello != nil && hello.Extras {
+		pulse.Settled = c.Pipeline.State.Settled()
+	}
 	return pulse
 }
 

@@ -80,7 +80,7 @@ func HeapBytes(cacheBytes int64) int64 {
 // rows of an old ledger are spent. They leave the cache first, and the store's merges leave them alone.
 func isSpent(key, value []byte) bool {
 	switch key[0] {
-	case rules.ReferencePrefix, rules.HistoryPrefix, rules.BystandersPrefix:
+	case rules.ReferencePrefix, rules.HistoryPrefix, rules.BystandersPrefix, rules.GuardPrefix:
 		return true
 	case rules.BillPrefix, rules.CreditPrefix, rules.DrawingPrefix: // nobody holds it, and it waits for nobody
 		var scratch [8]trade.Listing

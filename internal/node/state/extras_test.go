@@ -6,14 +6,9 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
-
-func chainAt(t testing.TB, version int) *chain {
-	return newChainOf(t, nil, governancetest.NewWith(1, 12, 4, func(c *governance.Charter) { c.ApplyVersion = version }))
-}
 
 // requestWith signs writes with extras.
 func (c *chain) requestWith(member string, expiry entry.Time, extras entry.Extras, writes ...entry.Write) *entry.Request {
@@ -30,7 +25,7 @@ var someExtras = []entry.Extras{{Clock: startTime}, {Serial: entry.Serial{Number
 func TestExtrasNeedVersion6(t *testing.T) {
 	w := trade.AppendRecord("key", "ref", nil, false)
 	for _, extras := range someExtras {
-		c := chainAt(t, governance.Guards.Version()-1)
+		c := underVersion5(t, nil)
 		q := c.requestWith("bank1", never, extras, w)
 		if denial := c.build(c.PrepareRequest(q))[0].Denial; denial == nil || denial.Final || denial.Rule != protocol.RuleOtherFormat {
 			t.Errorf("with %+v the leader answers %+v", extras, denial)

@@ -124,6 +124,9 @@ func (h *rowHasher) of(key, value []byte) setHasher {
 
 // recordedPosition returns the position that a row records, or 0 for a row of governance.
 func recordedPosition(key, value []byte) uint64 {
+	if key[0] == rules.GuardPrefix {
+		return math.MaxUint64 // it records none, but no such row is older than the new hash
+	}
 	if key[0] == rules.ReferencePrefix || key[0] == rules.FilingPrefix {
 		position, _ := binary.Uvarint(value)
 		return position

@@ -194,7 +194,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		return objection
 	})
 	if err == nil {
-		if paced {
+		if m.leaveMarks(s, w); paced {
 			m.paces.count(s.member, leader.Elapsed())
 		}
 		return Outcome{Position: m.tip.size - 1}
@@ -252,6 +252,7 @@ func (m *Machine) applyWrites(u *Unit) error {
 		if err := m.applyWrite(u.signed, &key, &u.signed.writes[i], u.Time, nil); err != nil {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
+		m.leaveMarks(u.signed, &u.signed.writes[i])
 	}
 	m.tip.bytes += m.txn.acceptGathered()
 	return nil

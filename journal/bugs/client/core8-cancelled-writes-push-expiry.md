@@ -20,6 +20,6 @@ becomes a stray adds 5 ms. Over 200 in a row each second outrun the clock. `stra
 its later fences get that expiry. `Machine.noteFence` (internal/node/state/overtake.go) lets a fence of up to 60 s close its subjects to clients that sign for 30 s,
 and ignores one that lives longer, so the stray passes.
 
-**Open.** No fix has been tried.
+**Fix.** Under version 6, [guards](../../decisions/guards.md) take the place of fences. A ledger that has not voted it in keeps them, and this bug (`fences-under-version-5`).
 
 **Test.** `scripts/known-issues core8-cancelled-writes-push-expiry`.

@@ -21,6 +21,6 @@ A fence counts if it lives for up to 60 s, and the SDK signs for only 30 s, so r
 With `--sdk` the unchanged SDK does the same, by way of core8-cancelled-writes-push-expiry. That also showed in 2 of 2 runs, and its control held.
 Any client can choose its expiries, so the fix must be in the node.
 
-**Open.** No fix has been tried.
+**Fix.** Under version 6, [guards](../../decisions/guards.md) take the place of fences. A ledger that has not voted it in keeps them, and this bug (`fences-under-version-5`).
 
 **Test.** `scripts/known-issues core8-fences-block-revocation`.

@@ -18,6 +18,6 @@ A's latest saved fence, so rule 3 of internal/node/state/overtake.go cuts each c
 
 The fence does not run ahead of the clock here, so a bound on `FenceAfter` alone would not fix this.
 
-**Open.** No fix has been tried.
+**Fix.** Under version 6, [guards](../../decisions/guards.md) take the place of fences. A ledger that has not voted it in keeps them, and this bug (`fences-under-version-5`).
 
 **Test.** `scripts/known-issues core8-fences-starve-second-client`.

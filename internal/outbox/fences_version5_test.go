@@ -12,7 +12,7 @@ func TestAFenceCoversItsStrayAndNotTheBacklogBesideIt(t *testing.T) {
 	const outage = 12 * time.Second
 	began := entry.Time(1_000_000)
 	stray := &Write{Body: []byte("stray"), until: protocol.PlainExpiry(began.Add(protocol.RequestLifetime))}
-	var s strays
+	var s fences
 	s.note(stray)
 	now := began.Add(outage)
 	wanted := now.Add(protocol.RequestLifetime * 2 / 3)

@@ -1,14 +1,9 @@
 package protocol
 
-import (
-	"time"
+import "tidewater.example/tidewater/entry"
 
-	"tidewater.example/tidewater/entry"
-)
-
-// RequestLifetime is the longest, in ledger time, that the SDK lets a request live.
-const RequestLifetime = 30 * time.Second
-
+// Fences stand in for guards until version 6 of the rules is in force.
+//
 // A client may give a write up while a copy of its request is under way, and go on with later writes. That stray copy
 // must not save the write behind them. So the request that goes on is a fence: it tells every future leader to look out for
 // the member's requests that expire no later than itself.
@@ -24,7 +19,7 @@ const (
 	lastFenceMark  = 20
 )
 
-// PlainExpiry returns an expiry shortly before latest that is no fence. Leaders of release 0.3.0 take its digits for Hello.Fences.
+// PlainExpiry returns an expiry shortly before latest that is no fence.
 func PlainExpiry(latest entry.Time) entry.Time {
 	latest -= lastFenceMark
 	return latest - latest%expiryStep
@@ -39,16 +34,6 @@ func FenceExpiry(covered entry.Time) entry.Time {
 		return covered - mark + expiryStep + firstFenceMark
 	}
 	return covered
-}
-
-// FenceAfter returns the expiry of a fence that outlives a stray. If there is room for it up to latest, it has the first
-// mark, which is the only one that leaders of release 0.4.0 know.
-func FenceAfter(stray, latest entry.Time) entry.Time {
-	next := FenceExpiry(stray + 1)
-	if first := next - next%expiryStep + expiryStep + firstFenceMark; next%expiryStep != firstFenceMark && first <= latest {
-		return first
-	}
-	return next
 }
 
 // IsFence tells whether a request with this expiry is a fence.

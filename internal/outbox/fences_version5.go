@@ -3,15 +3,18 @@ package outbox
 import (
 	"hash/maphash"
 	"maps"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// strays remembers the writes that have ended while a copy of them may still be saved. Two kinds of write then leave only in a
+// fences takes the place of guards until version 6 of the rules is in force.
+//
+// It remembers the writes that have ended while a copy of them may still be saved. Two kinds of write then leave only in a
 // fence, which keeps that copy from saving anything behind them: those that were behind it in its request, and all later ones
 // on its subjects.
-type strays struct {
+type fences struct {
 	until   entry.Time            // the latest expiry of any such copy
 	byHash  map[uint64]entry.Time // the same for each subject, and for each body, since a later call may repeat it
 	sweepAt int
@@ -23,11 +26,29 @@ type strays struct {
 	renewed entry.Time
 }
 
+// fenceState is what fences need to know of one write.
+type fenceState struct {
+	fenced  bool       // a copy has left without a serial
+	stopped bool       // the leader may have taken its last copy for a stray, so the next must expire as late as it can
+	epoch   entry.Time // once it has been stopped, the ledger time at which the outbox's clock began
+}
+
+// launch returns the expiry of a request without a serial.
+func (s *fences) launch(now time.Duration, writes []*Write, wanted, ledgerTime entry.Time) entry.Time {
+	for _, w := range writes {
+		if w.fenced = true; w.stopped { // Its expiry must come to pass the fence's, even while ledger time waits for the clocks.
+			w.epoch = max(w.epoch, ledgerTime.Add(-now))
+			s.renewed = max(s.renewed, w.epoch.Add(now+protocol.RequestLifetime))
+		}
+	}
+	return s.expiry(writes, wanted, ledgerTime)
+}
+
 // mayLive tells whether a copy may yet be saved. It allows for a next leader whose clock is behind.
 func mayLive(expiry, now entry.Time) bool { return now <= expiry.Add(protocol.RequestLifetime) }
 
 // note takes a write that has ended while a copy has had no answer.
-func (s *strays) note(w *Write) {
+func (s *fences) note(w *Write) {
 	if s.byHash == nil {
 		s.byHash = map[uint64]entry.Time{}
 	}
@@ -40,9 +61,9 @@ func (s *strays) note(w *Write) {
 
 // expiry returns that of a request of these writes, which is about the wanted one unless the request must be a fence.
 // A fence holds up other requests that share a write or a subject with it and expire earlier, so it expires as early as it can.
-func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
+func (s *fences) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
 	wanted = max(wanted, s.renewed)
-	earliest, latest := max(now.Add(protocol.RequestLifetime/3), s.renewed), now.Add(protocol.RequestLifetime)
+	earliest := max(now.Add(protocol.RequestLifetime/3), s.renewed)
 	if !mayLive(s.until, now) {
 		s.byHash, s.sweepAt, s.fence = nil, 0, 0
 		return protocol.PlainExpiry(wanted)
@@ -63,7 +84,7 @@ func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
 	fence := protocol.FenceExpiry(max(covered, protocol.PlainExpiry(earliest)))
 	switch {
 	case passed > 0:
-		s.fence = max(s.fence, fence, protocol.FenceAfter(passed, latest))
+		s.fence = max(s.fence, fence, protocol.FenceExpiry(passed+1))
 		return s.fence
 	case covered > 0:
 		return fence

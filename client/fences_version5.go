@@ -1,0 +1,11 @@
+package client
+
+// changeFormat is for a request that the leader has found to be in the format of another version of the rules. The vote for
+// version 6 has just passed, as a rule, and the node's next pulse would take up to watchWait to say so.
+func (f *flight) changeFormat() {
+	if settled := &f.link.node.settled; f.request.HasExtras() {
+		settled.Store(0)
+	} else {
+		settled.CompareAndSwap(0, 1)
+	}
+}
