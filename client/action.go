@@ -15,7 +15,7 @@ import (
 //
 //   - Numbers are normalized. The Document of an issue is the number alone, or empty to take File's.
 //   - Unless HasVersion or Ref is set, the client reads the present version, or draws a reference.
-//   - File gives the Commitment.
+//   - File gives the Commitment. An MT700 or MT707 also gives a credit's Expiry and Cap, and refuses others.
 //   - The version that it names gives the Surrenderer, the Holder to which an offer passes the bill, and an amendment's Cap and Expiry if they are 0.
 //   - The state gives the Bills of an honour or withdrawal, and the version of a presented bill if it is 0.
 //   - The state gives the Claim of a certificate, if it is the zero one.

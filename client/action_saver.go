@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 
+	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
@@ -129,7 +130,9 @@ func (s actionSaver) fill(ctx context.Context, a *Action, done *Done, isNew bool
 	switch e := &done.Event; {
 	case trade.ActsOnDrawing(e.Op):
 		return s.fillDrawing(ctx, a, done, isNew)
-	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
+	case e.Op == trade.OpIssueCredit:
+		return s.fillCreditIssue(ctx, a, e)
+	case e.Ref != "", e.Op == trade.OpPutRecord:
 		return nil
 	case trade.KindOf(e.Op) == trade.KindBill:
 		return s.fillBillEvent(ctx, a, e)
@@ -145,6 +148,8 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 		return "", errBothBases
 	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
 		return "", errNoFile
+	case a.File != nil && a.File.Parts != nil && a.Op != trade.OpPresent && a.Op != trade.OpApprove:
+		return "", document.ErrSeveral
 	case a.Op == trade.OpEndorse && a.Endorsee.IsZero() != a.Blank:
 		return "", errEndorseeOrBlank
 	}
@@ -152,7 +157,7 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 		LapsingAfter(DefaultOfferTime)(a)
 	}
 	if a.Amount != (Amount{}) {
-		if a.Cap, err = a.Amount.Cap(); err != nil {
+		if a.Cap, err = a.Amount.CapFor(a.File); err != nil {
 			return "", err
 		}
 	}
@@ -166,21 +171,13 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 			return "", err
 		}
 	}
-	if a.Op == trade.OpIssueBill || a.Op == trade.OpIssueCredit {
-		return s.issueID(a)
+	if a.Op == trade.OpIssueBill {
+		return s.completeIssue(a)
+	}
+	if a.Op == trade.OpIssueCredit {
+		return s.creditID(a)
 	}
 	return normalizeID(trade.KindOf(a.Op), a.Document)
-}
-
-// issueID returns the id under which this member issues a document.
-func (s actionSaver) issueID(a *Action) (string, error) {
-	switch {
-	case a.Op == trade.OpIssueBill:
-		return s.completeIssue(a)
-	case a.Document == "":
-		return "", ErrNoNumber
-	}
-	return trade.ID(s.actor(&a.Event), a.Document)
 }
 
 // actor returns the member in whose name an event acts.

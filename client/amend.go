@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	"tidewater.example/tidewater/document"
@@ -12,7 +13,7 @@ import (
 // Amount is a credit's new amount in an amendment, in plain decimals. It never reaches the ledger, which
 // holds only the cap: the amount with its tolerance.
 type Amount struct {
-	New      string
+	New      string // it may be empty if the file is an MT707 or an MT700
 	Original string // with which the credit was issued
 	// Tolerance is in percent. If it is empty, that of the issue stays. Once an amendment has taken effect
 	// the ledger cannot tell what it is, so it must be given, unless the credit never had one.
@@ -24,16 +25,28 @@ func (m Amount) Cap() (trade.Share, error) {
 	return document.CapOf(m.New, m.Original, cmp.Or(m.Tolerance, "0"))
 }
 
+// CapFor is Cap for an amendment with a file. It returns 0 if the new amount is left to that file, which must be an MT707 or an MT700.
+func (m Amount) CapFor(file *document.Document) (limit trade.Share, err error) {
+	if m.New != "" {
+		return m.Cap()
+	}
+	if file == nil || file.Credit == nil {
+		return 0, fmt.Errorf("the file is no MT707, and the ledger holds only the cap, so the new amount %w: that is 100 percent if it is still the original one", document.ErrTermNeeded)
+	}
+	m.Original = cmp.Or(m.Original, "100")
+	m.New = m.Original
+	_, err = m.Cap()
+	return 0, err
+}
+
 // fillAmendment takes what an amendment leaves as it is from the terms of the version that it names. Those
 // never change, so every copy is the same write.
 func (s actionSaver) fillAmendment(ctx context.Context, amount Amount, e *trade.Event, credit *Credit) (err error) {
 	keepsTolerance := amount != Amount{} && amount.Tolerance == ""
 	terms := pastTerms{inForce: credit.CreditTerms}
-	// The event that leaves an amendment pending changes no term.
-	sameTerms := e.Version >= credit.Version || e.Version+1 == credit.Version && credit.Amendment.Pending
-	if keepsTolerance || !sameTerms {
+	if keepsTolerance || !credit.hasTermsOf(e.Version) {
 		if terms, err = s.timeline.termsAt(ctx, credit, e.Version); isLost(err) {
-			return errorf(WrongCall, RuleLostTerms, "the entries that give the terms of credit %s at version %d are lost, so give the expiry, and the amount with its tolerance", credit.ID, e.Version)
+			return lostTerms(credit, e.Version)
 		} else if err != nil {
 			return err
 		}
@@ -49,6 +62,15 @@ func (s actionSaver) fillAmendment(ctx context.Context, amount Amount, e *trade.
 	}
 	e.Expiry, e.Cap = cmp.Or(e.Expiry, terms.inForce.Expiry), cmp.Or(e.Cap, terms.inForce.Cap)
 	return nil
+}
+
+// hasTermsOf tells whether a credit's terms are still those of a version. The event that leaves an amendment pending changes none.
+func (c *Credit) hasTermsOf(version uint64) bool {
+	return version >= c.Version || version+1 == c.Version && c.Amendment.Pending
+}
+
+func lostTerms(credit *Credit, version uint64) error {
+	return errorf(WrongCall, RuleLostTerms, "the entries that give the terms of credit %s at version %d are lost, so give the expiry, and the amount with its tolerance", credit.ID, version)
 }
 
 // pastTerms are what a credit's history says of its terms at one version.

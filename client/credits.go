@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
 	"tidewater.example/tidewater/document"
@@ -28,7 +27,8 @@ func (c *Client) Credit(ctx context.Context, read Read, id string) (*Credit, err
 	})
 }
 
-// Terms are a credit's terms. document.CapOf turns an amount and a tolerance into a cap.
+// Terms are a credit's terms. document.CapOf turns an amount and a tolerance into a cap. If the File is an MT700 or an MT707,
+// it supplies each term that is 0, and a term that contradicts it is refused.
 type Terms struct {
 	File   *document.Document
 	Expiry entry.Time
@@ -36,9 +36,9 @@ type Terms struct {
 	Amount Amount // of an amendment, in place of Cap
 }
 
-// IssueCredit opens a credit under one of this bank's numbers.
+// IssueCredit opens a credit under one of this bank's numbers, which may be empty if the file is an MT700.
 func (c *Client) IssueCredit(ctx context.Context, number string, parties trade.CreditParties, t Terms, options ...Option) (*Done, error) {
-	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpIssueCredit, Document: number, CreditParties: parties, Expiry: t.Expiry, Cap: cmp.Or(t.Cap, trade.Whole)}, File: t.File}, options...)
+	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpIssueCredit, Document: number, CreditParties: parties, Expiry: t.Expiry, Cap: t.Cap}, File: t.File}, options...)
 }
 
 // Amend proposes new terms. An expiry or cap of 0 stays as it is at the version that is amended.
@@ -47,7 +47,8 @@ func (c *Client) Amend(ctx context.Context, id string, t Terms, options ...Optio
 }
 
 func (s actionSaver) fillCreditEvent(ctx context.Context, a *Action, e *trade.Event) error {
-	needsTerms := e.Op == trade.OpAmend && (e.Expiry == 0 || e.Cap == 0 || a.Amount != Amount{} && a.Amount.Tolerance == "")
+	hasMessage := a.File != nil && a.File.Credit != nil
+	needsTerms := e.Op == trade.OpAmend && (hasMessage || e.Expiry == 0 || e.Cap == 0 || a.Amount != Amount{} && a.Amount.Tolerance == "")
 	if a.HasVersion && !needsTerms {
 		return nil
 	}
@@ -60,6 +61,9 @@ func (s actionSaver) fillCreditEvent(ctx context.Context, a *Action, e *trade.Ev
 	}
 	if err := s.buildOn(ctx, a, e, &credit.History, credit.Position); err != nil || !needsTerms {
 		return err
+	}
+	if hasMessage {
+		return s.fillAmendmentFromFile(ctx, a, e, credit)
 	}
 	return s.fillAmendment(ctx, a.Amount, e, credit)
 }

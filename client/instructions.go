@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,7 +143,7 @@ func (s actionSaver) approve(ctx context.Context, in *Instruction, done *Done) (
 	}
 	*e = in.Details
 	if e.Approval = approval; done.File != nil {
-		if err := done.matchFile(s.profile.SaltSecret); err != nil {
+		if err := cmp.Or(done.matchFile(s.profile.SaltSecret), in.checkAgainstFile(done.File)); err != nil {
 			return err
 		}
 	}
@@ -175,6 +176,9 @@ func (d *Done) matchFile(secret []byte) error {
 			d.File, d.salt = file, salt
 			return nil
 		}
+	}
+	if d.Event.Op == trade.OpPresent {
+		return errorf(Refused, RuleWrongDocument, "the presentation that was filed does not commit to just these files, so it is not approved: give every file that it has")
 	}
 	return errorf(Refused, RuleWrongDocument, "the write that was filed does not commit to this document, so it is not approved")
 }

@@ -18,7 +18,7 @@ type Presentation struct {
 	Share    trade.Share // see document.ShareOf
 	Bills    []string
 	Versions []uint64           // optional: those of Bills, in their order; by default the present ones
-	File     *document.Document // optional: the other documents, such as the invoice
+	File     *document.Document // optional: the other documents, such as the invoice; document.Together makes one of several
 }
 
 // Named returns the bills with their versions, which are 0 if none are given.

@@ -71,6 +71,11 @@ type Document struct {
 	// holder. Only then does an issue commit to the Transport, which is what travels on, and only then does Verify take the file for it.
 	Request bool
 
+	// Credit is what it says if it is a SWIFT MT700 or MT707.
+	Credit *CreditMessage
+	// Parts are the files for which it stands, if it comes from Together. Its Checksum is then on no ledger and in no receipt.
+	Parts []*Document
+
 	slip error // why a file that is named as JSON is not
 }
 
@@ -113,13 +118,16 @@ func IsNamedJSON(name string) bool { return strings.EqualFold(filepath.Ext(name)
 func Parse(content []byte) (*Document, error) {
 	d, err := ParseJSON(content)
 	if errors.Is(err, ErrNotJSON) {
-		return &Document{Checksum: sha256.Sum256(content)}, nil
+		return &Document{Checksum: sha256.Sum256(content), Credit: readCredit(content)}, nil
 	}
 	return d, err
 }
 
 // Commit returns the commitment to the document as the one with the given id, and its salt.
 func (d *Document) Commit(secret []byte, id string) (c trade.Commitment, salt []byte) {
+	if d.Parts != nil {
+		return d.commitParts(secret, id)
+	}
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(append(append([]byte(id), 0), d.Checksum[:]...))
 	salt = mac.Sum(nil)
@@ -147,7 +155,7 @@ var (
 )
 
 // Verify checks that a write commits to this document, given the salt from the write's receipt. Of a Request, that may
-// prove only the Transport: Match tells.
+// prove only the Transport: Match tells. A presentation may commit to other files besides: FilesIn tells.
 func (d *Document) Verify(w entry.Write, salt []byte) error {
 	_, err := d.Match(w, salt)
 	return err
@@ -168,10 +176,17 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 		return nil, ErrSaltInIssue
 	case err != nil || event.Commitment == (trade.Commitment{}):
 		return nil, fmt.Errorf("%w, since the entry commits to no document: use the receipt of the document's issue", ErrNotCompared)
+	case event.Op == trade.OpPresent && FilesIn(salt) > 1:
+		if err := d.matchAmong(event.Commitment, salt); err != nil {
+			return nil, err
+		}
+		return d, nil
 	case len(salt) != sha256.Size:
 		return nil, fmt.Errorf("%w, since the receipt holds no salt: use the one that its writer got for the document, not one fetched by position", ErrNotCompared)
 	case certifies && event.Claim.State.Ended():
 		return nil, fmt.Errorf("%w: the entry certifies that bill %s was %v", ErrNotLive, event.Document, event.Claim.State)
+	case d.Parts != nil:
+		return nil, fmt.Errorf("%w: it commits to one file, and %d were given", ErrMismatch, len(d.Parts))
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
 	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:

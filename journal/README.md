@@ -145,6 +145,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A console that can act](decisions/console-writes.md) | The gateway runs the real rules on a copy of the rows, for both the preview and the steps on offer. The browser stores each write until its end is seen. |
 | [A screen says only what is so](decisions/screens-say-what-is-so.md) | Only a press on the screen that shows a write's end forgets it. Only good title is green, and silence is never shown as a fact. |
 | [One file that travels](decisions/dossiers.md) | A dossier's events are chained by the bill's versions, and its certification is compared with the document's commitment, and not only with its number. |
+| [A credit is held to its MT700](decisions/credit-messages.md) | The client reads a credit's terms from its MT700 or MT707, and refuses others, unless an earlier release has saved that very write. |
+| [A presentation of several files](decisions/several-files.md) | The write commits to a sorted list of its files' commitments, which the receipt's salt holds, so no rule changes. |
 
 ## Governance
 

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
@@ -20,7 +19,8 @@ func (a *app) creditCommand() *cobra.Command {
 		Use:   "credit",
 		Short: "Issue, draw on and look up letters of credit",
 		Long: "A credit's ID is BANK/NUMBER, such as bank1/LC-2027-0042. Amounts never reach the ledger, which counts in\n" +
-			"shares of the credit's original amount. So a command that takes an --amount takes the --original too.",
+			"shares of the credit's original amount. So a command that takes an --amount takes the --original too,\n" +
+			"or reads it from the MT700 that --original-from names.",
 	}
 	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(),
 		a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
@@ -33,10 +33,10 @@ func (a *app) honourCommand() *cobra.Command {
 	e.Aliases = []string{"honor", "waive"}
 	amounts := e.amountFlags("honour it only if it is for this much")
 	e.complete = func([]string) error {
-		if !e.hasAmount() {
+		if !amounts.given() {
 			return nil
 		}
-		share, err := converted(document.ShareOf(amounts()))
+		share, err := amounts.share()
 		e.action.Expected = &share
 		return err
 	}
@@ -65,77 +65,12 @@ func (x *expiry) Set(text string) error {
 	return err
 }
 
-func (a *app) creditIssueCommand() *cobra.Command {
-	e := a.event(trade.OpIssueCredit, "issue --file TERMS --number NUMBER --beneficiary PARTY --expiry DATE")
-	e.Args = cobra.NoArgs
-	flags := e.Flags()
-	e.fileFlag("its terms, with the amount, such as an MT700")
-	flags.StringVar(&e.action.Document, "number", "", "its number")
-	e.partyFlag(&e.action.Beneficiary, "beneficiary", "who may draw on it")
-	flags.StringVar(&e.action.Nominated, "nominated", "", "the `bank` that may advise, present and honour")
-	flags.StringVar(&e.action.Advising, "advising", "", "the advising `bank`, if not the nominated one")
-	flags.StringVar(&e.action.Confirming, "confirming", "", "the `bank` that is asked to confirm")
-	e.expiryFlag("when it expires")
-	tolerance := flags.String("tolerance", "0", "by how many `percent` the drawings may exceed the amount")
-	require(e.Command, "file", "number", "beneficiary", "expiry")
-	e.complete = func([]string) (err error) {
-		e.action.Cap, err = capOf("100", "100", *tolerance)
-		return err
-	}
-	return e.Command
-}
-
-func capOf(amount, original, tolerance string) (trade.Share, error) {
-	return converted(document.CapOf(amount, original, strings.TrimSuffix(tolerance, "%")))
-}
-
-func converted(share trade.Share, err error) (trade.Share, error) {
-	if err != nil {
-		return 0, wrongCall("%w", err)
-	}
-	return share, nil
-}
-
-// amountFlags adds the two ways to give an amount, and returns a function that gives it with the original one.
-func (e *event) amountFlags(what string) func() (amount, original string) {
-	amount := e.Flags().String("amount", "", what+", such as 74115.50")
-	original := e.Flags().String("original", "", "the `amount` with which the credit was issued")
-	percent := e.Flags().String("percent", "", what+", as a percentage of the original amount")
-	e.MarkFlagsRequiredTogether("amount", "original")
-	e.MarkFlagsMutuallyExclusive("amount", "percent")
-	return func() (string, string) {
-		return cmp.Or(*amount, strings.TrimSuffix(*percent, "%")), cmp.Or(*original, "100")
-	}
-}
-
-func (e *event) hasAmount() bool { return e.Flags().Changed("amount") || e.Flags().Changed("percent") }
-
-func (a *app) amendCommand() *cobra.Command {
-	e := a.event(trade.OpAmend, "amend ID --file TERMS")
-	e.fileFlag("the new terms")
-	require(e.Command, "file")
-	e.expiryFlag("the new expiry")
-	amounts := e.amountFlags("the credit's new amount")
-	tolerance := e.Flags().String("tolerance", "", "by how many `percent` the drawings may exceed the new amount (default: as issued, if no amendment can have changed it)")
-	e.complete = func([]string) (err error) {
-		if amount := &e.action.Amount; e.hasAmount() {
-			amount.New, amount.Original = amounts()
-			amount.Tolerance = strings.TrimSuffix(*tolerance, "%")
-			_, err = converted(amount.Cap())
-		} else if e.Flags().Changed("tolerance") {
-			err = wrongCall("the ledger holds only the cap, so --tolerance needs the amount too: add --percent 100 if that is still the original")
-		}
-		return err
-	}
-	return e.Command
-}
-
 func (a *app) presentCommand() *cobra.Command {
 	e := a.event(trade.OpPresent, "present ID --bill BILL (--amount X --original Y | --percent P)")
 	bills := e.Flags().StringArray("bill", nil, "the `ID` of a bill that you hold; repeat the flag for more")
 	versions := e.Flags().UintSlice("bill-versions", nil, "present the bills only at these `versions`, in their order, such as 3,1")
 	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "a `number` for the drawing that is new to the credit (default: a random one)")
-	e.fileFlag("the other documents, such as the invoice")
+	e.filesFlag("another document, such as the invoice; repeat the flag for more")
 	amounts := e.amountFlags("how much to draw")
 	e.MarkFlagsOneRequired("amount", "percent")
 	e.complete = func([]string) (err error) {
@@ -146,7 +81,7 @@ func (a *app) presentCommand() *cobra.Command {
 		if e.action.Bills, err = presentation.Named(); err != nil {
 			return wrongCall("--bill-versions: %w", err)
 		}
-		e.action.Share, err = converted(document.ShareOf(amounts()))
+		e.action.Share, err = amounts.share()
 		return err
 	}
 	return e.Command

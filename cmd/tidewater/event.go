@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
@@ -23,6 +22,8 @@ type event struct {
 	app      *app
 	action   client.Action
 	file     string
+	files    []string // in place of file
+	input    []byte   // what has been read from files, to which a repeat is tied
 	receipt  string
 	attempt  string
 	inNameOf string
@@ -109,12 +110,7 @@ func (e *event) partyFlag(party *trade.Party, name, usage string) {
 	e.Flags().TextVar(party, name, trade.Party{}, usage+"; a `party` is MEMBER or MEMBER:CUSTOMER")
 }
 
-// fileFlag adds --file, for the document to which the event commits.
-func (e *event) fileFlag(usage string) {
-	e.Flags().StringVar(&e.file, "file", "", usage+"; only a commitment to the `file` leaves this machine")
-}
-
-func (e *event) prepare(args []string) (err error) {
+func (e *event) prepare(args []string) error {
 	if len(args) > 0 {
 		e.action.Document = args[0]
 	}
@@ -125,23 +121,14 @@ func (e *event) prepare(args []string) (err error) {
 	case e.action.HasVersion && !trade.NamesVersion(e.action.Op):
 		return wrongCall("this event builds on no version of its document, so it takes a --ref, not a --version")
 	}
-	if err := checkReceiptPath(e.receipt, e.file); err != nil {
+	err := e.readFiles()
+	if err == nil && e.complete != nil {
+		err = e.complete(args)
+	}
+	if err != nil || e.input == nil {
 		return err
 	}
-	if e.file != "" {
-		if e.action.File, err = e.read(e.file); errors.Is(err, bulk.ErrChanging) {
-			return exitError{exitNotNow, err}
-		} else if err != nil {
-			return unreadableIsWrongCall(err)
-		}
-		if err := e.app.tieTo(e.action.File.Checksum[:]); err != nil {
-			return err
-		}
-	}
-	if e.complete != nil {
-		return e.complete(args)
-	}
-	return nil
+	return e.app.tieTo(e.input)
 }
 
 func (a *app) save(ctx context.Context, c *client.Client, e *event) error {

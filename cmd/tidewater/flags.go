@@ -24,6 +24,11 @@ func checkFlags(cmd *cobra.Command, args []string) (err error) {
 		}
 		if placeholder, _ := pflag.UnquoteUsage(flag); placeholder == "file" || placeholder == "folder" {
 			err = cmp.Or(err, checkLocalPath(flag.Value.String()))
+			if paths, _ := cmd.Flags().GetStringArray(flag.Name); flag.Name == "file" {
+				for _, path := range paths {
+					err = cmp.Or(err, checkLocalPath(path))
+				}
+			}
 		}
 	})
 	if len(args) > 0 && strings.HasSuffix(cmd.Use, "FOLDER") {

@@ -22,13 +22,15 @@ import (
 const receiptNotWritten = "its receipt could not be written"
 
 // checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
-func checkReceiptPath(path, input string) error {
+func checkReceiptPath(path string, inputs ...string) error {
 	if path == "" {
 		return nil
 	}
 	existing, err := os.Stat(path)
-	if in, inErr := os.Stat(input); err == nil && inErr == nil && os.SameFile(existing, in) {
-		return wrongCall("the receipt would replace %s, which is the document", path)
+	for _, input := range inputs {
+		if in, inErr := os.Stat(input); err == nil && inErr == nil && os.SameFile(existing, in) {
+			return wrongCall("the receipt would replace %s, which is the document", path)
+		}
 	}
 	if _, err = readReplaced(path, "a receipt", receipt.Parse); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/internal/canonical"
 )
 
@@ -104,21 +105,28 @@ func decodeLarge(body []byte, in any) error {
 	if _, err := syntax.ReadValue(); err != nil && !errors.Is(err, io.EOF) {
 		return bodyProblem(err)
 	}
-	var file, receipt canonical.Span
+	var receipt canonical.Span
+	files := make([]canonical.Span, 1) // in the order of filesOf
 	for name, value := range (canonical.Span{Value: body}).Members() {
 		switch name {
 		case "file":
-			file = value
+			files[0] = value
+		case "files":
+			for item := range value.Items() {
+				if files = append(files, item); len(files) > 1+document.MaxFiles {
+					return errTooManyFiles
+				}
+			}
 		case "receipt":
 			receipt = value
 		}
 	}
-	inPlace, inBase64 := file.Member("json"), file.Member("base64")
-	if inBase64.Value.Kind() != '"' {
-		inBase64 = canonical.Span{}
+	cuts, left := []canonical.Span{receipt}, len(body)-len(receipt.Value)
+	for _, file := range files {
+		inPlace, inBase64 := contentOf(file)
+		cuts, left = append(cuts, inPlace, inBase64), left-len(inPlace.Value)-len(inBase64.Value)
 	}
-	cuts := []canonical.Span{inPlace, inBase64, receipt}
-	if len(body)-len(inPlace.Value)-len(inBase64.Value)-len(receipt.Value) > maxBody {
+	if left > maxBody {
 		return refuse(http.StatusRequestEntityTooLarge, "too-large", "besides its file, the body of this request may have %d bytes at most", maxBody)
 	}
 	slices.SortFunc(cuts, func(a, b canonical.Span) int { return cmp.Compare(a.Offset, b.Offset) })
@@ -135,12 +143,35 @@ func decodeLarge(body []byte, in any) error {
 	if check, ok := in.(interface{ setReceipt(jsontext.Value) }); ok {
 		check.setReceipt(receipt.Value)
 	}
-	f, _ := reflect.ValueOf(in).Elem().FieldByName("File").Interface().(*File)
-	if f == nil {
-		return nil
+	for i, f := range filesOf(in) {
+		if f == nil {
+			continue
+		}
+		inPlace, inBase64 := contentOf(files[i])
+		if f.JSON = inPlace.Value; inBase64.Value == nil {
+			continue
+		}
+		if err := decodeBody(inBase64.Value, &f.Base64); err != nil {
+			return err
+		}
 	}
-	if f.JSON = inPlace.Value; inBase64.Value == nil {
-		return nil
+	return nil
+}
+
+func contentOf(file canonical.Span) (inPlace, inBase64 canonical.Span) {
+	if inBase64 = file.Member("base64"); inBase64.Value.Kind() != '"' {
+		inBase64 = canonical.Span{}
 	}
-	return decodeBody(inBase64.Value, &f.Base64)
+	return file.Member("json"), inBase64
+}
+
+// filesOf returns a body's "file", which may be nil, and then the items of its "files".
+func filesOf(in any) []*File {
+	fields := reflect.ValueOf(in).Elem()
+	one, _ := fields.FieldByName("File").Interface().(*File)
+	var several []*File
+	if list := fields.FieldByName("Files"); list.IsValid() {
+		several, _ = list.Interface().([]*File)
+	}
+	return append([]*File{one}, several...)
 }

@@ -28,63 +28,85 @@ func (e *expiry) UnmarshalText(text []byte) (err error) {
 
 // Amount is a sum of money. It is text, so that no digit is lost, and never reaches the ledger.
 type Amount struct {
-	Amount   string `json:"amount,omitempty" doc:"A plain decimal, such as 74115.50. Give it with original, or else give percent."`
-	Original string `json:"original,omitempty" doc:"The amount with which the credit was issued."`
-	Percent  string `json:"percent,omitempty" doc:"A percentage of the original amount, as a plain decimal."`
+	Amount       string `json:"amount,omitempty" doc:"A plain decimal, such as 74115.50. Give it with original or original_from, or else give percent."`
+	Original     string `json:"original,omitempty" doc:"The amount with which the credit was issued."`
+	OriginalFrom *File  `json:"original_from,omitempty" doc:"The MT700 with which the credit was issued, to read that amount from."`
+	Percent      string `json:"percent,omitempty" doc:"A percentage of the original amount, as a plain decimal."`
 }
 
-func (m Amount) share(convert func(amount, original string) (trade.Share, error)) (trade.Share, error) {
-	if (m.Amount == "") != (m.Original == "") || (m.Amount == "") == (m.Percent == "") {
-		return 0, malformed(`give either "amount" with "original", or "percent"`)
+var errAmountOrPercent = malformed(`give either "amount" with "original" or "original_from", or "percent"`)
+
+// read returns the amount and the original one. Either is empty if it is not given.
+func (m Amount) read(credit string) (amount client.Amount, err error) {
+	hasOriginal := m.Original != "" || m.OriginalFrom != nil
+	switch {
+	case m.Percent != "" && (hasOriginal || m.Amount != ""), m.Amount != "" && !hasOriginal, m.Original != "" && m.OriginalFrom != nil:
+		return amount, errAmountOrPercent
+	case m.Percent != "":
+		return client.Amount{New: m.Percent, Original: "100"}, nil
+	case m.OriginalFrom != nil:
+		file, err := m.OriginalFrom.parse()
+		if err != nil {
+			return amount, err
+		}
+		if m.Original, err = file.OriginalAmount(credit); err != nil {
+			return amount, malformed(`"original_from": %v`, err)
+		}
 	}
-	share, err := convert(cmp.Or(m.Amount, m.Percent), cmp.Or(m.Original, "100"))
+	return client.Amount{New: m.Amount, Original: m.Original}, nil
+}
+
+// share returns the share of a drawing.
+func (m Amount) share(credit string) (trade.Share, error) {
+	amount, err := m.read(credit)
+	if err != nil || amount.New == "" {
+		return 0, cmp.Or(err, errAmountOrPercent)
+	}
+	return converted(document.ShareOf(amount.New, amount.Original))
+}
+
+func converted(share trade.Share, err error) (trade.Share, error) {
 	if err != nil {
 		return 0, malformed("%v", err)
 	}
 	return share, nil
 }
 
-func (m Amount) capWith(tolerance string) (trade.Share, error) {
-	return m.share(func(amount, original string) (trade.Share, error) {
-		return document.CapOf(amount, original, cmp.Or(tolerance, "0"))
-	})
-}
-
 // NewCredit is a credit to open.
 type NewCredit struct {
 	Acting
-	File        *File  `json:"file" doc:"Its terms, with the amount, such as an MT700."`
-	Number      string `json:"number" doc:"The credit's number."`
+	File        *File  `json:"file" doc:"Its terms, with the amount. An MT700 supplies the number, the expiry and the tolerance, and a value that contradicts it is refused."`
+	Number      string `json:"number,omitempty" doc:"The credit's number. It is needed unless the file is an MT700."`
 	Beneficiary party  `json:"beneficiary" doc:"Who may draw on it: MEMBER or MEMBER:CUSTOMER."`
 	Nominated   string `json:"nominated,omitempty" doc:"The bank that may advise, present and honour."`
 	Advising    string `json:"advising,omitempty" doc:"The advising bank, if not the nominated one."`
 	Confirming  string `json:"confirming,omitempty" doc:"The bank that is asked to confirm. No other may."`
-	Expiry      expiry `json:"expiry" doc:"A day in UTC, such as 2027-04-30, or an RFC 3339 time."`
-	Tolerance   string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the amount."`
+	Expiry      expiry `json:"expiry,omitzero" doc:"A day in UTC, such as 2027-04-30, or an RFC 3339 time. It is needed unless the file is an MT700."`
+	Tolerance   string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the amount. By default it is the MT700's, or 0."`
 }
 
 func (n *NewCredit) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Expiry = n.Number, n.Expiry.Time
 	a.CreditParties = trade.CreditParties{Beneficiary: n.Beneficiary.Party, Nominated: n.Nominated, Advising: n.Advising, Confirming: n.Confirming}
-	a.Cap, err = Amount{Percent: "100"}.capWith(n.Tolerance)
+	if n.Tolerance != "" {
+		a.Cap, err = converted(document.CapOf("100", "100", n.Tolerance))
+	}
 	return n.File, err
 }
 
-// NewTerms amends a credit. An amount or expiry that is left out stays as it is.
+// NewTerms amends a credit. An amount or expiry that is left out, also by the file, stays as it is.
 type NewTerms struct {
 	Versioned
 	Amount
-	File      *File  `json:"file" doc:"The new terms."`
+	File      *File  `json:"file" doc:"The new terms. An MT707, or an MT700 that restates the credit, supplies them, and a value that contradicts it is refused. If it has an amount, give original or original_from."`
 	Expiry    expiry `json:"expiry,omitzero" doc:"A day in UTC, or an RFC 3339 time."`
 	Tolerance string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the new amount, which must be given too. By default that of the issue stays, if no amendment can have changed it."`
 }
 
 func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Version, a.HasVersion, a.Expiry = n.ID, *n.Version, true, n.Expiry.Time
-	if n.Amount != (Amount{}) || n.Tolerance != "" {
-		_, err = n.capWith(n.Tolerance)
-		a.Amount = client.Amount{New: cmp.Or(n.Amount.Amount, n.Percent), Original: cmp.Or(n.Original, "100"), Tolerance: n.Tolerance}
-	}
+	a.Amount, err = n.read(n.ID)
+	a.Amount.Tolerance = n.Tolerance
 	return n.File, err
 }
 
@@ -96,7 +118,8 @@ type Presentation struct {
 	Bills    []string `json:"bills,omitempty" nullable:"false" doc:"The ids of up to 100 bills that you hold."`
 	Versions []uint64 `json:"bill_versions,omitempty" nullable:"false" doc:"Their versions, in the same order. Without them the gateway reads the present ones, and a bill that cannot be presented gives not now."`
 	Drawing  string   `json:"drawing,omitempty" doc:"A number that is new to the credit. By default it follows from the Idempotency-Key."`
-	File     *File    `json:"file,omitempty" doc:"The other documents, such as the invoice."`
+	File     *File    `json:"file,omitempty" doc:"The one other document, such as the invoice."`
+	Files    []*File  `json:"files,omitempty" nullable:"false" doc:"In place of file: up to 100 other documents, in any order. The receipt verifies with each alone."`
 }
 
 func (p *Presentation) fill(a *client.Action) (file *File, err error) {
@@ -107,8 +130,10 @@ func (p *Presentation) fill(a *client.Action) (file *File, err error) {
 	if a.Bills, err = (client.Presentation{Bills: p.Bills, Versions: p.Versions}).Named(); err != nil {
 		return nil, malformed(`"bill_versions": %v`, err)
 	}
-	a.Share, err = p.share(document.ShareOf)
-	return p.File, err
+	if a.Share, err = p.share(p.ID); err != nil {
+		return nil, err
+	}
+	return together(p.File, p.Files)
 }
 
 // OfDrawing names a drawing. It must: "the only one that fits" could be another at a retry.
@@ -131,7 +156,7 @@ type Honour struct {
 
 func (h *Honour) fill(a *client.Action) (*File, error) {
 	if h.Amount != (Amount{}) {
-		share, err := h.share(document.ShareOf)
+		share, err := h.share(h.ID)
 		if err != nil {
 			return nil, err
 		}

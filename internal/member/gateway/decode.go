@@ -83,7 +83,7 @@ func checkNoneEmpty(path string, value canonical.Span) error {
 			return isEmpty(path + name)
 		case kind == 'n' && !slices.Contains(mayBeNull, path+name):
 			return malformed("%.100q is null; give it a value, or leave it out", path+name)
-		case (kind == '{' || kind == '[') && path+name != "file" && path+name != "receipt":
+		case (kind == '{' || kind == '[') && path != "files/" && !slices.Contains([]string{"file", "original_from", "receipt"}, path+name):
 			if err := checkNoneEmpty(path+name+"/", part); err != nil {
 				return err
 			}

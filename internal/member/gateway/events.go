@@ -86,7 +86,7 @@ type Form struct {
 // FormInput is one field of a request.
 type FormInput struct {
 	Name     string `json:"name"`
-	Type     string `json:"type" enum:"text,party,file,flag,number,list"`
+	Type     string `json:"type" enum:"text,party,file,files,flag,number,list"`
 	Required bool   `json:"required"`
 	Help     string `json:"help"`
 }
@@ -112,6 +112,8 @@ func inputType(t reflect.Type) string {
 		return "party"
 	case t == reflect.TypeFor[*File]():
 		return "file"
+	case t == reflect.TypeFor[[]*File]():
+		return "files"
 	case t.Kind() == reflect.Bool:
 		return "flag"
 	case t.Kind() == reflect.Uint64:

@@ -109,15 +109,19 @@ func (c *call) packDossier(in *DossierRequest) (*dossier.Dossier, error) {
 
 // SaltRequest names a write, and gives the file that it commits to.
 type SaltRequest struct {
-	Position uint64 `json:"position" doc:"The write's position."`
-	File     *File  `json:"file" doc:"Its document."`
+	Position uint64  `json:"position" doc:"The write's position."`
+	File     *File   `json:"file,omitempty" doc:"Its document."`
+	Files    []*File `json:"files,omitempty" nullable:"false" doc:"In place of file: all the files of a presentation."`
 }
 
 // saltedReceipt gives a salt only to a token that could have got it by writing or approving the event.
 func (c *call) saltedReceipt(in *SaltRequest) (*receipt.Receipt, error) {
-	file, err := in.File.parse()
+	file, err := toCompare(in.File, in.Files)
 	if err != nil {
 		return nil, err
+	}
+	if file == nil {
+		return nil, malformed(`"file" is missing. Give the write's document, or "files" for a presentation that has several`)
 	}
 	salted, event, err := c.Client.SaltedReceipt(c.ctx, in.Position, file)
 	if err == nil && c.named != nil && event.CheckApprover(&c.named.Limits, nil) != nil {

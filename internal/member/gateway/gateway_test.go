@@ -44,6 +44,8 @@ func TestGateway(t *testing.T) {
 	})
 	t.Run("retries", w.retries)
 	t.Run("documents", w.documents)
+	t.Run("SWIFT messages", w.swiftMessages)
+	t.Run("several files", w.severalFiles)
 	t.Run("odd numbers", w.oddNumbers)
 	t.Run("sessions", w.sessions)
 	t.Run("feed", w.feed)

@@ -30,10 +30,13 @@ func (o *OfInstruction) fill(a *client.Action) (*File, error) {
 // InstructionApproval approves an instruction.
 type InstructionApproval struct {
 	OfInstruction
-	File *File `json:"file,omitempty" doc:"Approve only if the write commits to this document."`
+	File  *File   `json:"file,omitempty" doc:"Approve only if the write commits to this document."`
+	Files []*File `json:"files,omitempty" nullable:"false" doc:"In place of file: all the files of a presentation."`
 }
 
 func (i *InstructionApproval) fill(a *client.Action) (*File, error) {
-	_, err := i.OfInstruction.fill(a)
-	return i.File, err
+	if _, err := i.OfInstruction.fill(a); err != nil {
+		return nil, err
+	}
+	return together(i.File, i.Files)
 }

@@ -15,10 +15,15 @@ type File struct {
 	Base64 []byte         `json:"base64,omitempty" doc:"The file's bytes, of any kind. Give this or json."`
 	JSON   jsontext.Value `json:"json,omitempty" doc:"A JSON document, in place. The gateway reads it as it was sent, digit for digit."`
 	Name   string         `json:"name,omitempty" doc:"The file's name, which is kept nowhere. If it ends in .json, a write is refused unless the file is JSON."`
+
+	parts []*File // if it stands for several
 }
 
 // parseFor reads the file of an op. An approval only compares it, and its filer may have known it by another name.
 func (f *File) parseFor(op entry.Op) (*document.Document, error) {
+	if f != nil && f.parts != nil {
+		return f.parseParts(op)
+	}
 	file, err := f.parse()
 	if file == nil || file.JSON || op == trade.OpApprove || !document.IsNamedJSON(f.Name) {
 		return file, err
@@ -103,7 +108,7 @@ type Saved struct {
 	Claim     trade.Claim        `json:"claim,omitzero" doc:"What was certified. Without it, that the bill has not been issued."`
 	Approval  *trade.Approval    `json:"approval,omitempty" doc:"The two keys that signed, if the write was filed for approval."`
 	Until     entry.Time         `json:"offer_until,omitempty" doc:"The last moment of the offer that this write has made."`
-	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's."`
+	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's. Of several files, a hash of their checksums."`
 	Receipt   *receipt.Receipt   `json:"receipt" doc:"Keep it. With a file it holds the salt, which no node has."`
 }
 

@@ -70,6 +70,9 @@ func (c *call) describeAction(a *client.Action) {
 	if id == "" && a.Op == trade.OpIssueBill && a.File != nil {
 		id, _ = trade.NormalizeNumber(a.File.Number) // With no valid number, nothing is sent.
 	}
+	if id == "" && a.Op == trade.OpIssueCredit {
+		id, _, _ = a.IssueTerms()
+	}
 	c.describe(id, a.Version, a.Ref)
 }
 
