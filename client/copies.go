@@ -5,7 +5,7 @@ import (
 	"tidewater.example/tidewater/internal/copies"
 )
 
-// Copies says how many voters hold the scarcest range of the history, and what no node holds.
+// Copies says how many copies the scarcest range of the history has, and what no node holds. All buckets together are one copy.
 type Copies = copies.Count
 
 // Copies counts the copies of the history as if the named nodes were the voters.
@@ -15,11 +15,28 @@ func (s *Status) Copies(voters []string) Copies {
 	for _, n := range s.Nodes {
 		if n.Up {
 			following := n.Confirmed && n.Role != string(governance.Retired)
-			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: s.usable(n), Holes: n.Holes, Following: following})
+			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: s.usable(n), Holes: n.Holes, Following: following, Dropped: n.dropped()})
 			accepted = append(accepted, n.Accepted...)
 		}
 	}
 	return copies.Take(holdings, voters, accepted)
+}
+
+// dropsPacks tells whether a node says that it is no keeper.
+func (n *NodeStatus) dropsPacks() bool {
+	return n.Bucket != nil && n.Bucket.KeepBytes > 0 && !n.Bucket.SharedForTests
+}
+
+// dropped returns the entries that a node may have only in its bucket.
+func (n *NodeStatus) dropped() []copies.Span {
+	switch b := n.Bucket; {
+	case b == nil || b.Remote == 0 || b.SharedForTests:
+		return nil
+	case len(b.Dropped) == 0: // It runs 0.5.0, which does not say which those are.
+		return []copies.Span{{End: n.Commit}}
+	default:
+		return b.Dropped
+	}
 }
 
 // Uncounted returns the retired nodes that run and are still needed, but are too damaged to say what they hold,

@@ -25,9 +25,13 @@ func (p *Proposal) guarded() bool {
 	return p.State == governance.Open && (p.limitsNodes() || !p.Action.Nodes.IsZero() || len(p.Action.Members.Remove) > 0 || len(p.Action.Lost) > 0)
 }
 
+func (p *Proposal) addsRelease() bool {
+	return p.State == governance.Open && len(p.Action.Code.Accept) > 0
+}
+
 // guard judges an open proposal as if it passed now.
 func (c *Client) guard(ctx context.Context, p *Proposal) (Progress, error) {
-	if !p.guarded() {
+	if !p.guarded() && !p.addsRelease() {
 		return Progress{}, nil
 	}
 	// Any node may hold the only copy of some history. Otherwise one that nobody hears is awaited only if its answer could decide.
@@ -60,10 +64,13 @@ func (p *Proposal) risks(status *Status) (risks Progress) {
 		}
 		return risks
 	}
-	risks.objectTo(p.roster.CheckStep(p.after))
-	p.judgeNodes(&risks, status.Nodes)
-	p.judgeMajorities(&risks, status)
-	p.judgeHistory(&risks, status)
+	if p.guarded() {
+		risks.objectTo(p.roster.CheckStep(p.after))
+		p.judgeNodes(&risks, status.Nodes)
+		p.judgeMajorities(&risks, status)
+		p.judgeHistory(&risks, status)
+	}
+	p.judgeKeepers(&risks, status.Nodes)
 	return risks
 }
 

@@ -87,3 +87,36 @@ func TestTheGuardDoesNotTakeADamagedRetireeForEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuardLeavesHalfOfTheVotersKeepers(t *testing.T) {
+	people := governancetest.New(1, 12, 4)
+	people.NewNode("n5", "bank5")
+	people.NewNode("n6", "shipper1")
+	release := governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}}}
+	replace := people.ChangeNodes([]string{"n5"}, []string{"n1"})
+	for _, c := range []struct {
+		nodes   string // n1 to n4: a keeper, one that drops, or one that is off
+		action  governance.Action
+		refused bool
+	}{
+		{"kkdd", release, false}, {"kddd", release, true}, {"kodd", release, false},
+		{"kkdd", replace, true}, {"kkkd", replace, false}, {"dkkd", replace, false}, {"okdd", replace, false}, {"dddd", replace, false},
+		{"kkdd", people.ChangeNodes([]string{"n5", "n6"}, nil), true}, {"kkko", people.ChangeNodes([]string{"n5", "n6"}, []string{"n1", "n2"}), false},
+	} {
+		status := &Status{Leader: "n3"}
+		for i, kind := range c.nodes {
+			n := NodeStatus{Up: kind != 'o', Signs: true, Account: Account{
+				Name: people.Genesis.FirstSet().Voters[i].Name, Role: "voter", Code: governancetest.Code, Platform: people.Platform.Public(),
+				Supports: governance.MaxApplyVersion, Confirmed: true, Commit: 9,
+			}}
+			if kind == 'd' {
+				n.Bucket = &BucketAccount{KeepBytes: 1}
+			}
+			status.Nodes = append(status.Nodes, n)
+		}
+		p := explainProposal(&governance.Proposal{Motion: governance.Motion{Action: c.action}, State: governance.Open}, people.Genesis.Roster())
+		if risks := p.risks(status); p.after == nil || (risks.rule == RuleFewKeepers) != c.refused {
+			t.Errorf("with %s, to %v: the objection is %q (%v)", c.nodes, c.action.Describe(), risks.Objection, p.obstacle)
+		}
+	}
+}

@@ -74,15 +74,17 @@ groups:
         annotations:
           summary: The node has not finished filling in or repairing its history.
       - alert: TidewaterHistoryScarce
-        expr: 2 * tidewater_history_copies <= tidewater_history_voters and on(instance) tidewater_has_leader == 1
+        expr: >-
+          (2 * tidewater_history_copies <= tidewater_history_voters or 2 * tidewater_history_disks < tidewater_history_voters)
+          and on(instance) tidewater_has_leader == 1
         for: 5m
         annotations:
-          summary: No majority of the voters holds some of the history. Wipe and retire no node; 'tidewater status' names the holders.
+          summary: Too few voters have some of the history on their disks. Wipe and retire no node; 'tidewater status' names the holders.
       - alert: TidewaterHistoryNotDropped
         expr: tidewater_bucket_disk_bytes > 1.1 * (tidewater_bucket_keep_bytes > 0) + 1e9
         for: 1h
         annotations:
-          summary: The node has more history on its disk than keep_bytes. Its bucket fails or is shared, or too few voters hold that history.
+          summary: The node has more history on its disk than keep_bytes. Its bucket fails, or less than half of the voters are keepers that are up.
       - alert: TidewaterDiskFilling
         # Parts that share a disk raise one alert. The platform's folder does not grow, and needs little room.
         expr: >-

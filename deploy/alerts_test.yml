@@ -52,6 +52,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterNeedsAttention"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryScarce"}', value: 1 }
+  - name: history that two voters of five have on their disks, and the others in buckets
+    interval: 15s
+    input_series:
+      - { series: 'tidewater_has_leader{instance="n1"}', values: 1x40 }
+      - { series: 'tidewater_history_copies{instance="n1"}', values: 3x40 }
+      - { series: 'tidewater_history_disks{instance="n1"}', values: 2x40 }
+      - { series: 'tidewater_history_voters{instance="n1"}', values: 5x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryScarce"}', value: 1 }
   - name: one planned restart, and a retired node, wake nobody
     interval: 15s
     input_series:

@@ -76,9 +76,8 @@ func (b *Bucket) Name() string { return b.name }
 
 // Object is one item of a listing.
 type Object struct {
-	Name  string // within its folder
-	Size  int64
-	Owner string // the id of its account, if the server names one
+	Name string // within its folder
+	Size int64
 }
 
 // List returns all the objects in a folder, or else an error.
@@ -90,7 +89,7 @@ func (b *Bucket) List(ctx context.Context, folder string) (objects []Object, err
 		if moved(0); listed.Err != nil {
 			return nil, b.explain(ctx, listed.Err)
 		}
-		objects = append(objects, Object{strings.TrimPrefix(listed.Key, prefix), listed.Size, listed.Owner.ID})
+		objects = append(objects, Object{strings.TrimPrefix(listed.Key, prefix), listed.Size})
 	}
 	if ctx.Err() != nil { // The library then ends the listing as if it were whole.
 		return nil, b.explain(ctx, ctx.Err())

@@ -42,8 +42,7 @@ func TestARealServerGivesBackWhatItTook(t *testing.T) {
 	must(t, b.Write(t.Context(), "packs/large", bytes.NewReader(data), int64(len(data))))
 	must(t, b.Write(t.Context(), "packs/small", bytes.NewReader(data), 10))
 	must(t, open(t, settings, 2).Write(t.Context(), "packs/of-another-ledger", bytes.NewReader(data), 10))
-	same := func(a, b bucket.Object) bool { return a.Name == b.Name && a.Size == b.Size }
-	if listed, err := b.List(t.Context(), "packs"); err != nil || !slices.EqualFunc(listed, []bucket.Object{{Name: "large", Size: 11 << 20}, {Name: "small", Size: 10}}, same) || listed[1].Owner != "n1" {
+	if listed, err := b.List(t.Context(), "packs"); err != nil || !slices.Equal(listed, []bucket.Object{{Name: "large", Size: 11 << 20}, {Name: "small", Size: 10}}) {
 		t.Errorf("it lists %v (%v)", listed, err)
 	}
 	read := make([]byte, 1000)

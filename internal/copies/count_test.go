@@ -12,6 +12,9 @@ func TestWhatTheCountSays(t *testing.T) {
 	holed := func(name string) Holding {
 		return Holding{Node: name, Commit: 1000, Holes: []Span{{End: 64}}, Following: true}
 	}
+	dropped := func(name string) Holding {
+		return Holding{Node: name, Commit: 1000, Dropped: []Span{{End: 64}}, Following: true}
+	}
 	for want, c := range map[string]struct {
 		holdings []Holding
 		accepted []Span
@@ -21,6 +24,12 @@ func TestWhatTheCountSays(t *testing.T) {
 			holdings: []Holding{whole("a"), whole("b"), {Node: "c", Commit: 990, Following: true}},
 		},
 		"Every entry is held by at least 2 of the 3 voters.": {holdings: []Holding{whole("a"), whole("b")}},
+		"Every entry is on the disks of at least 2 of the 3 voters. The buckets together are one more copy.": {
+			holdings: []Holding{whole("a"), whole("b"), dropped("c")},
+		},
+		"Entries 0 to 63 are on the disks of only 1 of the 3 voters, and in buckets, which may all fail together. Keep the data and the buckets of a, b, c.": {
+			holdings: []Holding{whole("a"), dropped("b"), dropped("c")},
+		},
 		"Entries 0 to 999 are held by only 1 of the 3 voters. Keep the data of a.": {
 			holdings: []Holding{whole("a"), {Node: "b"}, {Node: "c"}},
 		},
@@ -67,24 +76,27 @@ func TestCountAgreesWithANaiveOne(t *testing.T) {
 	for range 3000 {
 		holdings, accepted := []Holding{{Node: "0", Commit: 100, Holes: spans()}}, spans()
 		for i := range random.IntN(5) {
-			holdings = append(holdings, Holding{Node: fmt.Sprint(i + 1), Commit: 100 - 30*random.Uint64N(3), Holes: spans()})
+			holdings = append(holdings, Holding{Node: fmt.Sprint(i + 1), Commit: 100 - 30*random.Uint64N(3), Holes: spans(), Dropped: spans()})
 		}
 		count, fewest, left := Take(holdings, voters, accepted), len(voters), Without(holdings[0].Holes, accepted)
 		for position := range uint64(100) {
-			var byVoters, byAny int
+			var disks, buckets, byAny int
 			for i, h := range holdings {
 				if position < h.Commit && !holds(h.Holes, position) {
-					if byAny++; i < len(voters) {
-						byVoters++
+					if byAny++; i < len(voters) && holds(h.Dropped, position) {
+						buckets = 1
+					} else if i < len(voters) {
+						disks++
 					}
 				}
 			}
+			byVoters := disks + buckets
 			counted := !holds(accepted, position) || byAny > 0
 			if counted {
 				fewest = min(fewest, byVoters)
 			}
-			if holds(count.Lost, position) != (counted && byAny == 0) ||
-				holds([]Span{count.Scarcest}, position) && (!counted || byVoters != count.Copies) ||
+			if counted && disks < count.Disks || holds(count.Lost, position) != (counted && byAny == 0) ||
+				holds([]Span{count.Scarcest}, position) && (!counted || byVoters != count.Copies || disks != count.Disks) ||
 				holds(count.Returned, position) != (holds(accepted, position) && byAny > 0) ||
 				holds(left, position) != (!holds(accepted, position) && holds(holdings[0].Holes, position)) {
 				t.Fatalf("position %d of %+v without %v: got %#v, and %v left", position, holdings, accepted, count, left)

@@ -21,7 +21,7 @@ func (n *node) openBucket() (err error) {
 	if settings := n.home.Settings.Bucket; settings != nil {
 		n.bucket, err = bucket.Open(settings.Settings, n.home.Genesis.ID())
 		if settings.SharedForTests {
-			n.Log.Warn("shared_for_tests is set, so one bucket may hold the only copy of old history; remove it from node.json unless this ledger is a test")
+			n.Log.Warn("shared_for_tests is set, so buckets may hold the only copies of old history; remove it from node.json unless this ledger is a test")
 		}
 	}
 	return err

@@ -46,7 +46,7 @@ const (
 	CauseUnanswered     CauseCode = "unanswered"
 	CauseTwin           CauseCode = "twin"
 	CauseBucketFailing  CauseCode = "bucket-failing"
-	CauseBucketShared   CauseCode = "bucket-shared"
+	CauseFewKeepers     CauseCode = "few-keepers"
 	CauseClockJump      CauseCode = "clock-jump"
 	CauseClockLeap      CauseCode = "clock-leap"
 )
@@ -71,7 +71,7 @@ var levels = map[CauseCode]Level{
 	CauseUnanswered:     Warning,
 	CauseTwin:           Warning,
 	CauseBucketFailing:  Warning,
-	CauseBucketShared:   Warning,
+	CauseFewKeepers:     Warning,
 	CauseClockJump:      Warning,
 }
 

@@ -150,6 +150,10 @@ type BucketStatus struct {
 	Waiting   int   `json:"waiting"`    // full packs that the bucket lacks
 	DiskBytes int64 `json:"disk_bytes"` // of history
 	KeepBytes int64 `json:"keep_bytes,omitempty"`
+	// Dropped is the entries of the Remote packs. A node of 0.5.0 leaves it out.
+	Dropped []copies.Span `json:"dropped,omitempty"`
+	// SharedForTests says that the node passes its bucket off as a disk.
+	SharedForTests bool `json:"shared_for_tests,omitempty"`
 }
 
 // JoinStatus is how far a node has got with a snapshot, or with the history behind it.

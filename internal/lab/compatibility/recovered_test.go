@@ -71,7 +71,7 @@ func TestBucketsThat040FilledServeThisRelease(t *testing.T) {
 		settings := server.NewBucket()
 		urls = append(urls, settings.URL)
 		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) {
-			s.Bucket = &nodedir.Bucket{Settings: settings, KeepBytes: 1, SharedForTests: true} // All have one access key.
+			s.Bucket = &nodedir.Bucket{Settings: settings, KeepBytes: 1, SharedForTests: true} // All drop their packs.
 		}))
 	}
 	n.startAll(old)

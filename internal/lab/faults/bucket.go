@@ -17,14 +17,15 @@ import (
 // smallPackHeight gives the nodes of a run with buckets a full pack every second or two.
 const smallPackHeight = 7
 
-// bucketOf returns the settings of a node's own bucket, or nil if the run has none. It needs the mutex.
+// bucketOf returns the settings of a node's own bucket, or nil if the run has none. No node is a keeper, so all old history
+// comes from the buckets. It needs the mutex.
 func (m *machines) bucketOf(name string) *nodedir.Bucket {
 	if m.buckets == nil {
 		return nil
 	} else if m.buckets[name] == nil {
 		m.buckets[name] = badbucket.New(uint64(len(m.buckets)))
 	}
-	return &nodedir.Bucket{Settings: m.buckets[name].Settings(), KeepBytes: 1}
+	return &nodedir.Bucket{Settings: m.buckets[name].Settings(), KeepBytes: 1, SharedForTests: true}
 }
 
 var bucketConditions = []badbucket.Condition{
@@ -90,13 +91,17 @@ func (l *local) storedPacks(name string) int {
 	return len(keys)
 }
 
-// awaitDropped waits until every voter is whole, and has at least some packs only in its bucket.
+// awaitDropped waits until every voter is whole, and has at least some packs only in its bucket. A keeper has them there too.
 func (l *local) awaitDropped(packs int) bool {
 	var last client.Account
 	dropped := await(100*time.Millisecond, func() bool {
 		return !slices.ContainsFunc(l.voters, func(name string) bool {
-			last = l.status(name)
-			return !last.Whole || last.Bucket == nil || !last.Bucket.Up || last.Bucket.Remote < packs || l.storedPacks(name) < last.Bucket.Remote
+			if last = l.status(name); !last.Whole || last.Bucket == nil || !last.Bucket.Up {
+				return true
+			} else if l.keepers[name] {
+				return last.Bucket.Remote > 0 || l.storedPacks(name) < packs
+			}
+			return last.Bucket.Remote < packs || l.storedPacks(name) < last.Bucket.Remote
 		})
 	})
 	if !dropped {

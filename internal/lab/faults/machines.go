@@ -50,6 +50,7 @@ type machines struct {
 	codes   map[string]string            // the code version of each node that is not to run this build's
 	buckets map[string]*badbucket.Bucket // nil in a run with none
 	real    map[string]*badbucket.Real   // likewise
+	keepers map[string]bool              // the nodes with a real bucket that drop nothing; nil if the run has none
 	dated   map[string]bool              // the node runs Config.Earlier
 }
 
@@ -81,6 +82,12 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 		m.buckets = map[string]*badbucket.Bucket{}
 	} else if scenarios[config.Scenario].realBuckets {
 		m.real = map[string]*badbucket.Real{}
+	}
+	if scenarios[config.Scenario].keepers {
+		m.keepers = map[string]bool{}
+		for i := range (config.Voters + 1) / 2 {
+			m.keepers[nodeName(i+1)] = true
+		}
 	}
 	if config.Map != nil {
 		err = m.layOut(config, &options)

@@ -39,7 +39,10 @@ func (m *machines) giveRealBucket(name string) error {
 		m.real[name] = b
 	}
 	return nodedir.EditSettings(m.NodeDir(name), func(s *nodedir.Settings) {
-		s.Bucket, s.CacheBytes = &nodedir.Bucket{Settings: m.real[name].Settings(), KeepBytes: 1}, smallCacheBytes
+		s.Bucket, s.CacheBytes = &nodedir.Bucket{Settings: m.real[name].Settings(), KeepBytes: 1, SharedForTests: m.keepers == nil}, smallCacheBytes
+		if m.keepers[name] {
+			s.Bucket.KeepBytes = 0
+		}
 	})
 }
 
@@ -48,7 +51,7 @@ var realTroubles = []badbucket.Trouble{
 }
 
 // realBuckets has every voter's bucket turn slow or fail, and a minority of them lose all their packs. Meanwhile clients read old
-// history, the leader is killed, and the members vote to replace a voter by a node whose bucket is far away.
+// history, the leader is killed, and the members vote to replace a voter by a node whose bucket is far away. A keeper is replaced by a keeper.
 func realBuckets(l *local, round int) {
 	l.grow()
 	if round == 0 {
@@ -70,6 +73,9 @@ func realBuckets(l *local, round int) {
 	l.strike("kill", time.Second, l.leader)
 	if l.spares() > 0 {
 		leaving := []string{order[l.draw.IntN(len(order))]}
+		if l.keepers[leaving[0]] {
+			l.keepers[nodeName(len(l.Nodes())+1)] = true
+		}
 		action := l.changeOfNodes(1, leaving)
 		l.real[nodeName(len(l.Nodes()))].Impose(badbucket.Trouble{Delay: 300 * time.Millisecond})
 		defer l.begin(record.Fault{Kind: "replace", Nodes: leaving})()

@@ -16,13 +16,12 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/check"
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/faults/record"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// The race detector would multiply the memory that this scenario bounds.
-func TestRealBuckets(t *testing.T) {
+// playRealBuckets returns the run's report and folder. The race detector would multiply the memory that the scenario bounds.
+func playRealBuckets(t *testing.T, scenario string) (*check.Report, string) {
 	effort.Long(t)
 	buckettest.Real(t)
 	localnettest.TakeTurnByDefault(t)
@@ -32,7 +31,7 @@ func TestRealBuckets(t *testing.T) {
 	}
 	config := Config{
 		Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2}, Dir: t.TempDir(), Progress: t.Output(),
-		Scenario: "real-buckets", Duration: max(time.Millisecond, *duration), Voters: 5, NodeCommand: []string{self, "node"},
+		Scenario: scenario, Duration: max(time.Millisecond, *duration), Voters: 5, NodeCommand: []string{self, "node"},
 	}
 	report, err := Run(t.Context(), config)
 	if err != nil {
@@ -41,23 +40,34 @@ func TestRealBuckets(t *testing.T) {
 	if t.Log(report); min(report.Faults["bad-bucket"], report.Faults["kill"], report.Faults["replace"], report.Results["saved"]) == 0 {
 		t.Error("a part of the run did nothing")
 	}
-	known.Bug(t, "repeat-awaits-dead-buckets", func() error {
-		if len(report.Violations) == 0 {
-			return nil
-		}
-		evidence, err := record.Load(filepath.Join(config.Dir, recordFile))
-		if err == nil {
-			err = onlyRepeatsWereLate(evidence, report.Broken())
-		}
-		if err != nil {
-			showLogs(t, config.Dir)
-			return err
-		}
-		return known.Symptom("a repeat waited %v", report.WorstAbleWait)
-	})
+	return report, config.Dir
 }
 
-// onlyRepeatsWereLate returns nil if the known issue explains all that a run has broken.
+// Three of the five voters are keepers, so nothing waits for a bucket.
+func TestRealBuckets(t *testing.T) {
+	if report, dir := playRealBuckets(t, "real-buckets"); len(report.Violations) > 0 {
+		showLogs(t, dir)
+		t.Errorf("the run broke %v", report.Broken())
+	}
+}
+
+// With shared_for_tests every voter drops its packs, so for a while no copy of an old entry can be read. Only its repeats may wait for that.
+func TestOnlyBuckets(t *testing.T) {
+	report, dir := playRealBuckets(t, "only-buckets")
+	if len(report.Violations) == 0 {
+		return
+	}
+	evidence, err := record.Load(filepath.Join(dir, recordFile))
+	if err == nil {
+		err = onlyRepeatsWereLate(evidence, report.Broken())
+	}
+	if err != nil {
+		showLogs(t, dir)
+		t.Error(err)
+	}
+}
+
+// onlyRepeatsWereLate returns nil if the lack of any readable copy explains all that a run has broken.
 func onlyRepeatsWereLate(r *record.Record, broken []check.Promise) error {
 	if len(r.Incidents) > 0 || !slices.Equal(broken, []check.Promise{check.TwoSeconds}) {
 		return fmt.Errorf("the run broke %v, with the incidents %v", broken, r.Incidents)
@@ -111,7 +121,7 @@ func TestWhatDeadBucketsExcuse(t *testing.T) {
 		return onlyRepeatsWereLate(r, []check.Promise{check.TwoSeconds})
 	}
 	if err := judge(func(*record.Record, *record.Write) {}); err != nil {
-		t.Errorf("the known issue is not excused: %v", err)
+		t.Errorf("a repeat's wait is not excused: %v", err)
 	}
 	for name, change := range map[string]func(*record.Record, *record.Write){
 		"a wait after the buckets' return": func(r *record.Record, _ *record.Write) { r.Faults[0].To-- },

@@ -31,6 +31,8 @@ type scenario struct {
 	buckets bool
 	// realBuckets is the same on a real S3 server.
 	realBuckets bool
+	// keepers has half of the voters keep all on their disks, as a real ledger must. Otherwise every voter drops its packs.
+	keepers bool
 	// packets says that proxies will not do.
 	packets bool
 	// timed clients give a write up after the SDK's default timeout.
@@ -73,7 +75,8 @@ var scenarios = map[string]scenario{
 	"bare-majority": {round: bareMajority, packets: true},
 	"shared-damage": {round: sharedDamage, aged: true},
 	"bad-buckets":   {round: badBuckets, buckets: true},
-	"real-buckets":  {round: realBuckets, realBuckets: true},
+	"real-buckets":  {round: realBuckets, realBuckets: true, keepers: true},
+	"only-buckets":  {round: realBuckets, realBuckets: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true, trusting: true},

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestWithGaps(t *testing.T) {
@@ -34,9 +32,7 @@ func TestALaggardThatNoWholeVoterCanFeedGetsASnapshot(t *testing.T) {
 				term := s.node(2).status.Term
 				s.kill(1)
 				s.restart(4)
-				began := s.now
-				s.expect(s.writesWithin(promisedWait+standstill), "n2, n3 and n4 commit a write, and are in term %d", s.node(2).status.Term)
-				known.Bug(t, "needed-voter-awaits-snapshot", func() error { return known.Excess("its wait", s.now-began, promisedWait, promisedWait+standstill) })
+				s.expect(s.writesWithin(promisedWait), "n2, n3 and n4 commit a write, and are in term %d", s.node(2).status.Term)
 				s.runFor(time.Second)
 				s.expect(s.node(2).status.Term <= term+2, "the lead stays, but there were %d terms", s.node(2).status.Term-term)
 			})

@@ -47,7 +47,7 @@ func (w *world) fetchSnapshot(p *process) {
 }
 
 // standstill is how long a node waits for a snapshot point to commit.
-const standstill = time.Second
+const standstill = 400 * time.Millisecond
 
 // watchStandstill takes a peer's state if nothing commits for a while, since no snapshot point can commit then either.
 func (w *world) watchStandstill(p *process) {

@@ -14,7 +14,7 @@ import (
 // each node is asked for the state that it has.
 
 // stillAfter is how long no source's commit must have moved, though a snapshot point was asked for.
-const stillAfter = time.Second
+const stillAfter = 400 * time.Millisecond
 
 // candidate is a state that a source has, at a standstill.
 type candidate struct {

@@ -235,6 +235,26 @@ func (l *Ledger) Restore(o pack.Object, signed func(*entry.Certificate) bool, pa
 	return err
 }
 
+// HasDropped tells whether the node has some of a span only in its bucket. It does not touch the disk.
+func (l *Ledger) HasDropped(span Span) bool { return len(l.archive.remotes.only.within(span)) > 0 }
+
+// TakeBack copies a remote pack to the disk. It stays a remote pack, so its segment is no hole meanwhile.
+func (l *Ledger) TakeBack(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) error {
+	a := l.archive
+	r, err := a.openRemote(o, remoteSweepBytes, pace)
+	if err != nil {
+		return err
+	}
+	for _, span := range a.remotes.only.within(spanOf(r.subtree())) {
+		if _, err := a.store(span, r, onlySigned(r.bundle, signed), nil); errors.Is(err, errDamaged) {
+			return ErrRemoteDamaged
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // restoreIndexed copies the records that the pack's index leads to.
 func (l *Ledger) restoreIndexed(o pack.Object, signed func(*entry.Certificate) bool, pace func(int) error) (damage error) {
 	a := l.archive

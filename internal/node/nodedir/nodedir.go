@@ -82,14 +82,14 @@ type Settings struct {
 // Bucket is the part of the settings that concerns the member's bucket.
 type Bucket struct {
 	bucket.Settings
-	// KeepBytes is how much history stays on the disk. At 0 all of it does, and the bucket is a second copy.
+	// KeepBytes is how much history stays on the disk. At 0 all of it does: the node is a keeper, and the bucket is a second copy.
 	KeepBytes int64 `json:"keep_bytes,omitempty"`
 	// SnapshotDays has a snapshot stored in the bucket every so many days, so that an audit can begin there. It is off because
 	// each takes as much room as the state. Turn it on in the bucket that auditors read. See journal/decisions/audit-from-packs.md.
 	SnapshotDays int `json:"snapshot_days,omitempty"`
-	// SharedForTests counts the bucket as this node's own copy though others use it too, so that a test of 12 voters stores its
-	// history once and not 12 times. It is off because that one bucket's operator could then delete history, and every count of
-	// copies is too high. Turn it on only for a ledger that you will throw away. See journal/measurements/a-ledger-of-400-gb.md.
+	// SharedForTests passes the bucket off as a keeper's disk, so that every voter of a test can drop its packs. It is off because
+	// the buckets may then hold the only copies, and every count of copies is too high. Turn it on only for a ledger that you
+	// will throw away. See journal/measurements/a-ledger-of-400-gb.md.
 	SharedForTests bool `json:"shared_for_tests,omitempty"`
 }
 

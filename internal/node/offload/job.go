@@ -20,12 +20,13 @@ const (
 type action string
 
 const (
-	upload  action = "uploaded"
-	rely    action = "read back from the bucket"
-	recheck action = "read from the bucket"
-	compare action = "compared with the ledger"
-	restore action = "copied from the bucket"
-	salvage action = "searched for missing entries"
+	upload   action = "uploaded"
+	rely     action = "read back from the bucket"
+	recheck  action = "read from the bucket"
+	compare  action = "compared with the ledger"
+	restore  action = "copied from the bucket"
+	takeBack action = "taken back from the bucket"
+	salvage  action = "searched for missing entries"
 )
 
 // job is one step for one segment.
@@ -51,6 +52,8 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		err = k.upload(ctx, j, pace)
 	case restore:
 		err = k.Ledger.Restore(j.pack, k.Signed, pace)
+	case takeBack:
+		err = k.Ledger.TakeBack(j.pack, k.Signed, pace)
 	case rely:
 		err = k.Ledger.Rely(j.pack, func() bool { return k.mayRely(j.Segment) }, pace)
 	case compare: // Two histories that have parted differ in their last entries.

@@ -67,7 +67,7 @@ func newBucketRig(t *testing.T) (*rig, map[string]*badbucket.Bucket) {
 		Nodes: 4,
 		Settings: func(s *nodedir.Settings) {
 			if !strings.HasPrefix(s.Name, "o") {
-				s.Bucket = &nodedir.Bucket{Settings: buckets[s.Owner].Settings(), KeepBytes: 1}
+				s.Bucket = &nodedir.Bucket{Settings: buckets[s.Owner].Settings(), KeepBytes: 1, SharedForTests: true}
 			}
 		},
 		Command: func(_, dir string) *exec.Cmd {

@@ -181,10 +181,10 @@ class Weed:
         return subprocess.run(["curl", "-fsS", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "test:test-secret", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-X", method,
                                *(["--data-binary", "@-", "-H", "Content-Type: application/octet-stream"] if body else []), f"{self.url}/{path}"], input=body, capture_output=True, check=True).stdout
 
-    def give(self, net, node, bucket=None, as_if_own_key=True):
+    def give(self, net, node, bucket=None):
         if not bucket:
             self.ask("PUT", bucket := f"history-{node}")
-        net.configure(node, bucket={"url": f"{self.url}/{bucket}", "keep_bytes": 1000000, "shared_for_tests": as_if_own_key})
+        net.configure(node, bucket={"url": f"{self.url}/{bucket}", "keep_bytes": 1000000, "shared_for_tests": True})
 
     def packs(self, node):
         return [f"history-{node}/{key}" for key in re.findall(r"<Key>([^<]*\.pack)</Key>", self.ask("GET", f"history-{node}").decode())]
