@@ -63,7 +63,7 @@ func Take(holdings []Holding, voters []string, accepted []Span) Count {
 	for i, h := range holdings {
 		newest := []Span{{First: h.Commit, End: size}}
 		if h.Following && size-h.Commit <= newestEntries {
-			newest = Without(newest, Without(newest, scarce)) // Where a copy is gone, only a real one counts.
+			newest = Within(newest, scarce) // Where a copy is gone, only a real one counts.
 		}
 		lacking[i], dropped[i] = Union(h.Holes, newest), Union(h.Dropped)
 	}

@@ -73,6 +73,9 @@ func Without(spans, taken []Span) (left []Span) {
 	return left
 }
 
+// Within returns the positions of spans that are also in bounds, in the form that Union gives.
+func Within(spans, bounds []Span) []Span { return Without(spans, Without(spans, bounds)) }
+
 // has needs spans in the form that Union gives.
 func has(spans []Span, position uint64) bool {
 	i, found := slices.BinarySearchFunc(spans, position, func(s Span, p uint64) int { return cmp.Compare(s.First, p) })

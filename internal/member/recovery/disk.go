@@ -67,6 +67,9 @@ func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter,
 	if base.Start != nil { // The caller has installed that.
 		f.position = base.Start.End()
 	}
+	if err := base.EachOutline(l.LearnOutline); err != nil {
+		return err
+	}
 	if err := base.EachEarlier(func(s *ledger.Stretch, proof []merkle.Hash) error {
 		s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool { return trust.CheckCertificateWith(sig.VerifyAll, c) != nil })
 		return cmp.Or(ctx.Err(), l.Fill(s, base.Start.End(), proof))

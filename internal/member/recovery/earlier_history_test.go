@@ -2,13 +2,20 @@ package recovery_test
 
 import (
 	"bytes"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/basefile"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -58,4 +65,36 @@ func TestABaseCarriesTheEarlierHistoryOfEverySource(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The other disk has short segments, and knows only their hashes.
+func TestABaseCarriesTheHashesOfEarlierPacks(t *testing.T) {
+	h, fs := newHistory(t, 130, cargo), vfs.NewMem()
+	dir, height := h.disk(newPath(t), 116, 120), ledger.Tiny().SegmentHeight
+	for bundle := range uint64(6) {
+		h.damageBundle(filepath.Join(dir, "ledger", "archive"), bundle)
+	}
+	h.ledger.Commit(h.certificates[120])
+	check(t, ledger.Rebase(fs, "ledger", ledger.Tiny(), must(h.ledger.Base(h.sizeAfter(110)))), "")
+	hashesOnly := must(ledger.Open(fs, "ledger", ledger.Tiny()))
+	for outline := range ledger.SegmentOutlines(h.ledger, hashesOnly.Archived(), height) {
+		check(t, hashesOnly.LearnOutline(outline), "")
+	}
+	d := h.inputs(newVoters)
+	d.Pool = must(pool.Open(t.Context(), h.Genesis, d.Trust, dir))
+	defer d.Pool.Close()
+	check(t, d.Pool.AddLedger("hashes", hashesOnly), "")
+	folder := filepath.Join(t.TempDir(), "plan")
+	plan, file := must(d.Save(t.Context(), folder)), must(os.ReadFile(filepath.Join(folder, recovery.BaseFile)))
+	h.checkInstalls(t, plan, file)
+
+	carried, base := pack.Hashes{}, must(basefile.Open(bytes.NewReader(file)))
+	check(t, base.SkipRows(), "")
+	check(t, base.EachOutline(func(outline []byte) error { maps.Copy(carried, must(ledger.ParseOutline(outline))); return nil }), "")
+	for segment := range uint64(6) {
+		if carried[pack.Subtree{Level: height, Index: segment}] != must(h.ledger.Node(height, segment)) {
+			t.Errorf("the base lacks the hash of segment %d", segment)
+		}
+	}
+	h.mustKeep(120, h.fileOf(file))
 }

@@ -29,7 +29,7 @@ func (d *Inputs) startAt(ctx context.Context, stored *pool.Stored, scratch state
 		return nil, err
 	}
 	defer rows.Close()
-	return from, file.Start(from.Start, rows, d.Pool.Earlier(from, basefile.BatchBytes))
+	return from, file.Start(from.Start, rows, d.Pool.Outlines(from), d.Pool.Earlier(from, basefile.BatchBytes))
 }
 
 // DescribeStart says what it means that the plan's base starts at a state.

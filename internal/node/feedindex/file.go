@@ -14,9 +14,10 @@ import (
 
 // The file has a record for each segment, and after it that segment's lists. Nothing is synced.
 //
-// A record is 4 bytes of length, the segment's number, the root of its entries, each list's member and length, and
-// a checksum. The root keeps it from serving another history. A list is, for each of the member's entries, how many
-// others lie between it and the one before, and then a checksum that depends on the root and the list's place.
+// A record is 4 bytes of length, the segment's number, the root of its entries, each list's member and length, a digest of
+// the losses that bear on it if any do, and a checksum. The root keeps it from serving another history. A list is, for each of the
+// member's entries, how many others lie between it and the one before, and then a checksum that depends on the root and
+// the list's place.
 const (
 	// selection is part of every checksum. It rises when other entries come to concern a member, so that the lists
 	// of an earlier release are made anew.
@@ -36,6 +37,7 @@ type record struct {
 	number uint64
 	root   merkle.Hash
 	lists  []list
+	lost   merkle.Hash // see losses.of
 }
 
 // list is where one member's positions in a segment lie in the file.
@@ -60,6 +62,9 @@ func (r *record) encode() []byte {
 	for _, l := range r.lists {
 		b = entry.AppendUint(entry.AppendBytes(b, l.member), uint64(l.length))
 	}
+	if r.lost != (merkle.Hash{}) {
+		b = append(b, r.lost[:]...)
+	}
 	return disk.Seal(b, 0, selection)
 }
 
@@ -80,6 +85,9 @@ func parseRecord(sealed []byte) *record {
 	for count := r.Count(maxLists); count > 0 && r.Err() == nil; count-- {
 		member := unique.Make(r.Text(entry.MaxNameLength)).Value()
 		parsed.lists = append(parsed.lists, list{member: member, length: int64(r.Below(maxListBytes))})
+	}
+	if r.Len() > 0 {
+		parsed.lost = r.Hash()
 	}
 	if !intact || r.Finish("feed index") != nil {
 		return nil
@@ -140,8 +148,8 @@ func (x *Index) loadNext() bool {
 }
 
 // save appends a segment to the file, and then lets feeds use it.
-func (x *Index) save(number uint64, unsavedLists []unsavedList) (err error) {
-	r := &record{number: number, lists: make([]list, len(unsavedLists))}
+func (x *Index) save(number uint64, lost merkle.Hash, unsavedLists []unsavedList) (err error) {
+	r := &record{number: number, lost: lost, lists: make([]list, len(unsavedLists))}
 	if r.root, err = x.Ledger.Node(x.SegmentHeight, number); err != nil {
 		return err
 	}

@@ -297,7 +297,8 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 	}
 
 	t.Run("and the issue is lost for a while", func(t *testing.T) {
-		whole, issue := h.witness, h.rare[0]
+		whole, issue, oldDisk := h.witness, h.rare[0], vfs.NewMem()
+		running := h.index(t, oldDisk)
 		h.holes, h.witness = []ledger.Span{{First: issue, End: issue + 1}}, func() *trade.Witness {
 			x := whole()
 			x.Lost, x.WriteAt = []governance.Span{{First: issue, End: issue + 1}}, func(position uint64) (string, entry.Write, error) {
@@ -309,7 +310,21 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 			return x
 		}
 		fs := vfs.NewMem()
-		h.index(t, fs)
+		offers := func(x *Index) (firsts []uint64) {
+			feed := x.Feed([]string{"nobody"})
+			for first, end := feed.Next(0); first < 5000; first, end = feed.Next(end) {
+				firsts = append(firsts, first)
+			}
+			return firsts
+		}
+		onNewDisk, restarted := offers(h.index(t, fs)), offers(h.index(t, oldDisk))
+		if feed := h.index(t, fs).Feed([]string{"nobody"}); slices.ContainsFunc(onNewDisk, func(at uint64) bool { feed.Next(at); return feed.Concerns(at) }) {
+			t.Error("an entry that was listed for everybody passes for another member's")
+		}
+		running.Witness = h.witness
+		if running.CatchUp(t.Context()); len(onNewDisk) < 2 || !slices.Equal(restarted, onNewDisk) || !slices.Equal(offers(running), onNewDisk) {
+			t.Errorf("a new disk offers %v, an index from before the loss %v, and after a restart %v", onNewDisk, offers(running), restarted)
+		}
 		h.holes, h.witness, listed = nil, whole, nil
 		feed := h.index(t, fs).Feed([]string{"bank2"})
 		for first, end := feed.Next(0); first < 5000; first, end = feed.Next(end) {
@@ -318,9 +333,8 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 		if !slices.Equal(listed, h.rare) {
 			t.Errorf("once it is back, the endorsee's entries are listed as %v, not %v", listed, h.rare)
 		}
-		feed = h.index(t, fs).Feed([]string{"nobody"})
-		if first, _ := feed.Next(0); first >= 5000 || feed.Concerns(first) {
-			t.Errorf("position %d, which was listed for everybody, passes for another member's", first)
+		if left := offers(h.index(t, fs)); len(left) > 0 {
+			t.Errorf("once it is back, %v are still listed for everybody", left)
 		}
 	})
 }

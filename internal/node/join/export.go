@@ -80,7 +80,7 @@ func (n *Node) standInForBucket(ctx context.Context) {
 			continue
 		}
 		var err error
-		if lost := copies.Without(unreachable, copies.Without(unreachable, c.count.Lost)); len(lost) > 0 {
+		if lost := copies.Within(unreachable, c.count.Lost); len(lost) > 0 {
 			err = n.fillFromExport(ctx, func(ctx context.Context, export Export) (uint64, error) { return n.FillRemoteFrom(ctx, export, lost) })
 		}
 		if err != nil && !failing && ctx.Err() == nil {

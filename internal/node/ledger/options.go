@@ -53,6 +53,9 @@ func (o Options) withDefaults() Options {
 	o.BundleHeight = cmp.Or(o.BundleHeight, pack.Standard.BundleHeight)
 	o.PageHeight = cmp.Or(o.PageHeight, pack.Standard.PageHeight)
 	o.SmallPacks = cmp.Or(o.SmallPacks, 64)
-	o.SegmentHeight = cmp.Or(o.SegmentHeight, 18)
+	o.SegmentHeight = cmp.Or(o.SegmentHeight, StandardSegmentHeight)
 	return o
 }
+
+// StandardSegmentHeight makes a full pack of 262,144 entries.
+const StandardSegmentHeight = 18

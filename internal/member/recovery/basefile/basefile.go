@@ -22,8 +22,9 @@ import (
 // bytes. A certificate comes before the last unit that it covers. The file needs no checksum, since the order names its root.
 //
 // A base that does not begin at the genesis has a start: the tree's edge, the entries from there to a root entry, and the
-// state at that entry. The state's rows follow their empty record, as a snapshot exports them. Then come stretches
-// of earlier history. Each is an edge, entries, waypoints, and a proof that the tree at its end is consistent with the start's.
+// state at that entry. The state's rows follow their empty record, as a snapshot exports them. Then come outlines,
+// which have the hashes of earlier packs, and stretches of earlier history. Each stretch is an edge, entries, waypoints, and a
+// proof that the tree at its end is consistent with the start's.
 const fileHeader = "tidewater base v1\n"
 
 const (
@@ -32,6 +33,7 @@ const (
 	recordEdge
 	recordState
 	recordProof
+	recordOutline
 )
 
 // BatchBytes is how much of a base is read at a time.
@@ -64,10 +66,13 @@ func (b Writer) stretch(s *ledger.Stretch) {
 }
 
 // Start writes the start of a base that does not begin at the genesis.
-func (b Writer) Start(start *ledger.Stretch, rows *state.Snapshot, earlier iter.Seq2[*ledger.Stretch, []merkle.Hash]) error {
+func (b Writer) Start(start *ledger.Stretch, rows *state.Snapshot, outlines iter.Seq[[]byte], earlier iter.Seq2[*ledger.Stretch, []merkle.Hash]) error {
 	b.stretch(start)
 	if err := cmp.Or(b.record(recordState, nil), rows.Export(b, state.KeyRange{})); err != nil {
 		return err
+	}
+	for outline := range outlines {
+		_ = b.record(recordOutline, outline)
 	}
 	for s, proof := range earlier {
 		b.stretch(s)
@@ -105,7 +110,7 @@ func Open(file io.Reader) (*Reader, error) {
 	if _, err := io.ReadFull(b.in, header); string(header) != fileHeader {
 		return nil, cmp.Or(unlessEnd(err), errors.New("this is not the base that 'tidewater recover plan' writes"))
 	}
-	if !b.atStretch() {
+	if !b.isAt(recordEdge) {
 		return b, nil
 	}
 	start, _, err := b.stretch(recordState)
@@ -156,9 +161,9 @@ func treeAfter(s *ledger.Stretch) (*merkle.Edge, error) {
 	return tree, err
 }
 
-func (b *Reader) atStretch() bool {
+func (b *Reader) isAt(kind byte) bool {
 	next, _ := b.in.Peek(1) // Reading on reports a failure.
-	return bytes.Equal(next, []byte{recordEdge})
+	return bytes.Equal(next, []byte{kind})
 }
 
 // stretch reads a stretch, and the record of a given kind that closes it.
@@ -183,9 +188,27 @@ func (b *Reader) stretch(closedBy byte) (s *ledger.Stretch, closing []byte, err 
 	return nil, nil, cmp.Or(unlessEnd(err), ErrDamaged)
 }
 
-// EachEarlier calls take with each stretch that follows the state in the file, once its proof has tied it to the start.
+// EachOutline calls take with each outline that follows the state in the file. A ledger takes only the true hashes from one.
+func (b *Reader) EachOutline(take func(outline []byte) error) error {
+	for b.Start != nil && b.isAt(recordOutline) {
+		_, outline, err := b.record()
+		if err != nil {
+			return err
+		} else if _, malformed := ledger.ParseOutline(outline); malformed != nil {
+			return ErrDamaged
+		} else if err := take(outline); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EachEarlier calls take with each stretch that follows those, once its proof has tied it to the start.
 func (b *Reader) EachEarlier(take func(s *ledger.Stretch, proof []merkle.Hash) error) error {
-	for b.Start != nil && b.atStretch() {
+	if err := b.EachOutline(func([]byte) error { return nil }); err != nil {
+		return err
+	}
+	for b.Start != nil && b.isAt(recordEdge) {
 		s, closing, err := b.stretch(recordProof)
 		if err != nil {
 			return err

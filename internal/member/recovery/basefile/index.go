@@ -37,6 +37,7 @@ type Index struct {
 	Start, End uint64 // Start is the size of its state, or 0 if it has none
 	StartRoot  merkle.Hash
 	Carried    []Carried
+	Outlines   [][]byte
 	// Certificate is its last, or nil. Confirmed says that its entries have the root which that names.
 	Certificate *entry.Certificate
 	Confirmed   bool
@@ -111,6 +112,8 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 		case recordState:
 			x.Start, atStart, err = tree.Size(), tree.Clone(), state.SkipRows(b.in)
 			x.StartRoot, stretch = tree.Root(), nil
+		case recordOutline:
+			x.Outlines = append(x.Outlines, content)
 		case recordProof:
 			if stretch != nil {
 				stretch.End, stretch.Proof = tree.Size(), r.Hashes(entry.MaxPathLength+1)

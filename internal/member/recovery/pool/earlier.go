@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"tidewater.example/tidewater/entry"
@@ -34,16 +35,27 @@ func (p *Pool) Earlier(s *State, maxBytes int) iter.Seq2[*ledger.Stretch, []merk
 	}
 }
 
+// Outlines returns the hashes that the pool has of the packs before a state. Without them, a pack that no source has would leave
+// earlier ones with no proofs.
+func (p *Pool) Outlines(s *State) iter.Seq[[]byte] {
+	h, height := p.historyBefore(s), ledger.StandardSegmentHeight
+	for _, disk := range h.disks {
+		height = min(height, bits.TrailingZeros64(disk.SegmentEntries()))
+	}
+	return ledger.SegmentOutlines(h, s.Start.First, height)
+}
+
 var bundleEntries = uint64(1) << pack.Standard.BundleHeight
 
 // history is what a pool has before a state. Any source may be damaged or of another fork, so all is checked against the state's tree.
 type history struct {
-	state  *State
-	logs   []*Log // Packs are left out, since the new nodes take those as they are.
-	disks  []*ledger.Ledger
-	bases  map[uint64]carried // the sound stretches of earlier bases, by their first positions
-	hashes pack.Hashes        // that those show
-	wanted []copies.Span
+	state    *State
+	logs     []*Log // Packs are left out, since the new nodes take those as they are.
+	disks    []*ledger.Ledger
+	bases    map[uint64]carried // the sound stretches of earlier bases, by their first positions
+	hashes   pack.Hashes        // that those show
+	outlined pack.Hashes        // that the earlier bases have in their outlines, with no proof
+	wanted   []copies.Span
 }
 
 // carried is a stretch of an earlier base, with the tree that its proof leads to.
@@ -53,7 +65,7 @@ type carried struct {
 }
 
 func (p *Pool) historyBefore(s *State) *history {
-	h := &history{state: s, bases: map[uint64]carried{}, hashes: pack.Hashes{}, wanted: []copies.Span{{First: s.run.First, End: s.tree.Size}}}
+	h := &history{state: s, bases: map[uint64]carried{}, hashes: pack.Hashes{}, outlined: pack.Hashes{}, wanted: []copies.Span{{First: s.run.First, End: s.tree.Size}}}
 	if s.disk != nil {
 		h.disks = append(h.disks, s.disk)
 	}
@@ -95,6 +107,11 @@ func (h *history) learn(base *basefile.Index) {
 	if tree.Size == h.state.tree.Size { // The base's own start may be damaged.
 		tree = h.state.tree
 	}
+	for _, outline := range base.Outlines {
+		if hashes, err := ledger.ParseOutline(outline); err == nil {
+			maps.Copy(h.outlined, hashes)
+		}
+	}
 	for _, c := range base.Carried {
 		h.wanted = append(h.wanted, copies.Span{First: bundleOf(c.First), End: bundleOf(c.End)})
 		if stretch, hashes := h.assemble(c, tree); stretch != nil {
@@ -115,6 +132,9 @@ func (h *history) Node(level int, index uint64) (merkle.Hash, error) {
 	}
 	for i := 0; err != nil && i < len(h.disks); i++ {
 		hash, err = h.disks[i].Node(level, index)
+	}
+	if outlined, has := h.outlined[pack.Subtree{Level: level, Index: index}]; err != nil && has {
+		return outlined, nil
 	}
 	return hash, err
 }
