@@ -117,6 +117,9 @@ func writeCauses(w io.Writer, n client.NodeStatus) {
 	for _, cause := range n.Causes {
 		details = append(details, cause.Detail)
 	}
+	if n.Mending {
+		details = append(details, n.Trouble)
+	}
 	if n.Obstacle != "" && n.Up {
 		details = append(details, n.Obstacle)
 	}

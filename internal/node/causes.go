@@ -33,7 +33,7 @@ func (n *node) causes() (causes protocol.Causes) {
 	case awaited != nil:
 		causes.Add(protocol.CauseAwaitsVolume, "%v", *awaited)
 	case s == nil:
-		causes.Add(protocol.CauseOpening, "it is opening its stores, or mending them from its peers")
+		causes.Add(protocol.CauseOpening, "%s", cmp.Or(n.unmendable(), "it is opening its stores, or mending them from its peers"))
 	default:
 		for _, check := range checks {
 			check(s, &causes)

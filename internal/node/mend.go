@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -55,6 +56,8 @@ func (s *session) mend(stop context.Context) error {
 			defer s.transfers.OldState.Close()
 		}
 	}
+	s.mending.Store(s.transfers)
+	defer s.mending.Store(nil)
 	ctx, cancel := context.WithCancel(stop)
 	var parts sync.WaitGroup
 	defer parts.Wait()
@@ -96,7 +99,21 @@ func (s *session) mendingRefusal() *protocol.Failure {
 	if s.retired() {
 		return protocol.MendingRetiree(s.stillNeeded())
 	}
-	return protocol.Mending()
+	return protocol.Mending(s.unmendable())
+}
+
+// unmendable says why a mending node can get its state neither from the others nor by a replay, or is empty. It goes on trying,
+// since a copy may turn up.
+func (n *node) unmendable() string {
+	transfers := n.mending.Load()
+	if transfers == nil || transfers.NoState() == "" {
+		return ""
+	} else if count := transfers.Copies(); len(count.Lost)+len(count.Accepted) > 0 {
+		return fmt.Sprintf("it cannot make its state again, since no node in reach holds entries %s, and none gives a whole state (%s). Remove no node's data. "+
+			"Start a node that has those entries or a sound state, or give this one an export or a bucket that has them. With neither, only a recovery can go on",
+			copies.Describe(copies.Union(count.Lost, count.Accepted)), transfers.NoState())
+	}
+	return ""
 }
 
 // fetchUntilReplayable waits for the holes to be filled. If that takes long it fetches a snapshot meanwhile,

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"tidewater.example/tidewater/entry"
@@ -86,9 +87,10 @@ func AcceptedLoss(lost fmt.Stringer, end uint64) *Failure {
 	return &Failure{CodeUnavailable, reason, DetailAcceptedLoss}
 }
 
-// Mending is all that a node tells a client while it mends its stores, since it may not know the members' keys.
-func Mending() *Failure {
-	return &Failure{CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done", DetailMending}
+// Mending is all that a node tells a client while it mends its stores, since it may not know the members' keys. stuck says why it
+// gets no further, if it does not.
+func Mending(stuck string) *Failure {
+	return &Failure{CodeUnavailable, cmp.Or(stuck, "it is mending its stores from its peers, and takes no other part until that is done"), DetailMending}
 }
 
 // MendingRetiree is the same from a retired node. keep says why it is still needed, as in Status.

@@ -70,13 +70,19 @@ func TestAPlanReadsAnExportWhoseAnchorIsDamaged(t *testing.T) {
 	check(t, err, "the history has forked")
 }
 
-// damagedPastALoss makes a disk that lacks an early bundle, and whose state has a wrong bit in one page.
+// flipByte is for a state's table, in which one wrong bit would be mended.
+func flipByte(file []byte, at int) []byte {
+	file[at] ^= 0xff
+	return file
+}
+
+// damagedPastALoss makes a disk that lacks an early bundle, and whose state has a wrong byte in one page.
 func (h *history) damagedPastALoss(stopped, last, page int) string {
 	disk := h.disk(newPath(h.t), stopped, last)
 	h.damageBundle(filepath.Join(disk, "ledger", "archive"), 1)
 	table := must(filepath.Glob(filepath.Join(disk, "state", "store", "*.table")))[0]
 	h.mustKeep(last, disk)
-	check(h.t, os.WriteFile(table, flipBit(must(os.ReadFile(table)), page*4096+100), 0o600), "")
+	check(h.t, os.WriteFile(table, flipByte(must(os.ReadFile(table)), page*4096+100), 0o600), "")
 	if plan, _, err := h.planFrom(h.t, disk); err != nil || !doubts(plan, disk) {
 		h.t.Fatalf("by itself the damaged state raises no doubt (%v)", err)
 	}

@@ -79,7 +79,8 @@ func TestSnapshotsThatAreDamagedInOneRangePastALoss(t *testing.T) {
 
 	disk := h.disk(newPath(t), 190, 190)
 	h.damageBundle(filepath.Join(disk, "ledger", "archive"), 0)
-	flip(disk, "state/store/*.table", 0)
+	table := must(filepath.Glob(filepath.Join(disk, "state/store/*.table")))[0]
+	check(t, os.WriteFile(table, flipByte(must(os.ReadFile(table)), 11), 0o600), "")
 	h.mustKeep(2, export, disk)
 	h.mustKeep(195, export, disk, other)
 }

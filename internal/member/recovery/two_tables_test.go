@@ -39,7 +39,7 @@ func TestStatesThatAreDamagedInDifferentTablesAreJoined(t *testing.T) {
 	other, _, newer := h.twoTablesPastALoss(150, 299)
 	pages := func(table string) int { return len(must(os.ReadFile(table))) / pageBytes } // The last is the index.
 	flip := func(table string, page int) {
-		check(t, os.WriteFile(table, flipBit(must(os.ReadFile(table)), page*pageBytes+10), 0o600), "")
+		check(t, os.WriteFile(table, flipByte(must(os.ReadFile(table)), page*pageBytes+10), 0o600), "")
 	}
 	for _, bad := range [][2]int{{0, 0}, {1, 0}, {1, 1}, {pages(older) - 2, pages(newer) - 2}, {pages(older) - 1, 0}, {pages(older) - 1, pages(newer) - 1}} {
 		flip(older, bad[0])

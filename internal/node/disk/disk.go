@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math/bits"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,24 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(place uint64, data []byte) uint32 {
 	const spread = 0x9e3779b97f4a7c15
 	return max(1, crc32.Update(uint32((place+1)*spread>>32), castagnoli, data))
+}
+
+// WrongBit returns the one bit of so many bytes, or of their Checksum, that would explain why the stored checksum is not the
+// computed one. It counts from the lowest bit of the checksum, which it takes to precede the bytes. Any other damage passes for such a
+// bit once in some 100,000 times for each page, so the caller must check the result in another way.
+func WrongBit(stored, computed uint32, length int) (bit int, found bool) {
+	// A CRC is linear, so a bit changes it in a way that depends only on the bit's distance from the end.
+	difference := stored ^ computed
+	if bits.OnesCount32(difference) == 1 {
+		return bits.TrailingZeros32(difference), true
+	}
+	for bit, change := 8*(ChecksumBytes+length)-1, uint32(crc32.Castagnoli); bit >= 8*ChecksumBytes; bit-- {
+		if change == difference {
+			return bit, true
+		}
+		change = change>>1 ^ (change&1)*crc32.Castagnoli
+	}
+	return 0, false
 }
 
 // ChecksumBytes is what Seal adds.

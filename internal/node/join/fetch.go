@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 
 // errGivenUp means that a snapshot cannot be completed, though another may be.
 var errGivenUp = errors.New("the snapshot cannot be completed")
+
+var errNoOffer = errors.New("no node in reach offers a snapshot")
 
 // fetch is one call of Fetch.
 type fetch struct {
@@ -87,12 +90,21 @@ func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool)
 		}
 		if !harmed && !errors.Is(err, state.ErrBadSnapshot) { // Otherwise the sources' rows may well be sound.
 			f.givenUp[o.base.End()]++
+			n.noState.Store(&err)
 		}
 		n.Log.Warn("starting the snapshot over", "size", o.base.End(), "cause", err)
 		if f.fromShelf(ctx) {
 			return nil
 		}
 	}
+}
+
+// NoState says why the other nodes have given no whole state so far, or is empty if no search has failed yet.
+func (n *Node) NoState() string {
+	if cause := n.noState.Load(); cause != nil {
+		return strings.ReplaceAll((*cause).Error(), "\n", ": ")
+	}
+	return ""
 }
 
 func (f *fetch) ban(name string, cause error) {

@@ -65,18 +65,20 @@ type Node struct {
 	// Bucket is nil unless UseBucket has been called.
 	Bucket *offload.Keeper
 
-	bucket    bucketSettings
-	pacer     pacer
-	distances distances
-	serving   atomic.Int32
-	snapshot  meter
-	history   meter
-	lacking   atomic.Pointer[[]copies.Span] // as takeStock last found it
-	readBack  readBack
-	checkable checkable
-	census    atomic.Pointer[census]
-	shelved   atomic.Uint64         // the size of the last snapshot that counted; 0 once that is gone or damaged
-	unshelved atomic.Pointer[error] // why the node has no snapshot that counts, once it has failed to store one
+	bucket     bucketSettings
+	pacer      pacer
+	distances  distances
+	serving    atomic.Int32
+	snapshot   meter
+	history    meter
+	lacking    atomic.Pointer[[]copies.Span] // as takeStock last found it
+	readBack   readBack
+	checkable  checkable
+	census     atomic.Pointer[census]
+	shelved    atomic.Uint64                 // the size of the last snapshot that counted; 0 once that is gone or damaged
+	shelvedFor atomic.Pointer[[]copies.Span] // the accepted losses for which that snapshot has its proof
+	noState    atomic.Pointer[error]         // why the last search for a snapshot failed
+	unshelved  atomic.Pointer[error]         // why the node has no snapshot that counts, once it has failed to store one
 }
 
 // trust returns what the node itself knows of the node sets.

@@ -26,8 +26,8 @@ func (c *cluster) stopStored(names ...string) {
 	localnettest.StopStored(c.t, c.Network, names...)
 }
 
-// acceptLossOf damages the bundle that holds a text on every node, and has the members accept its loss.
-func (c *cluster) acceptLossOf(text string) governance.Span {
+// lose damages the bundle that holds a text on every node, and returns what is lost.
+func (c *cluster) lose(text string) []governance.Span {
 	c.t.Helper()
 	c.write(600)
 	c.write(1)
@@ -39,7 +39,13 @@ func (c *cluster) acceptLossOf(text string) governance.Span {
 		c.spoil(offset, name)
 	}
 	c.must(c.Up(c.context()))
-	lost := c.awaitLoss()
+	return c.awaitLoss()
+}
+
+// acceptLossOf also has the members accept the loss.
+func (c *cluster) acceptLossOf(text string) governance.Span {
+	c.t.Helper()
+	lost := c.lose(text)
 	c.pass(governance.Action{Lost: lost})
 	c.awaitReady(c.Nodes()...)
 	return lost[0]

@@ -42,6 +42,7 @@ func (f *fetch) findPreface(ctx context.Context) (found *preface, root *entry.Ro
 				watching.Go(func() { f.watchStandstill(ctx, candidates) })
 			} else {
 				f.Log.Info("no peer has offered a snapshot yet", "last", result.err)
+				f.noState.CompareAndSwap(nil, &errNoOffer)
 				if f.pardon(); len(f.usableSnapshots(ctx)) > 0 {
 					return nil, nil
 				}

@@ -75,7 +75,7 @@ func TestAKillAfterAnAcceptedLossCostsNoRow(t *testing.T) {
 	c.checkRecords()
 }
 
-// flipInState flips a bit in a stopped node's largest file of a kind, so far into it.
+// flipInState flips a byte in a stopped node's largest file of a kind, so far into it.
 func (c *cluster) flipInState(name, pattern string, share float64) {
 	c.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(c.DataDir(name), "state/store", pattern))
@@ -88,7 +88,7 @@ func (c *cluster) flipInState(name, pattern string, share float64) {
 			path, content = other, b
 		}
 	}
-	content[int(share*float64(len(content)))] ^= 1
+	content[int(share*float64(len(content)))] ^= 0xff
 	c.must(os.WriteFile(path, content, 0o600))
 }
 

@@ -72,8 +72,12 @@ func TestANodeOffersItsStateWithNoCommit(t *testing.T) {
 	})
 }
 
-// spoilPage closes the stores, flips a bit in a page of the state's one table, and marks the state as a scrub would.
+// spoilPage closes the stores, destroys a page of the state's one table, and marks the state as a scrub would.
 func (h *host) spoilPage(page int) (table []byte) {
+	return h.harmPage(page, func(page []byte) { clear(page) })
+}
+
+func (h *host) harmPage(page int, harm func([]byte)) (table []byte) {
 	must(h.t, h.data.Close())
 	fs := h.folder.FS
 	names, err := fs.List("data/state/store")
@@ -81,7 +85,7 @@ func (h *host) spoilPage(page int) (table []byte) {
 	path := "data/state/store/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".table") })]
 	table, err = disk.ReadFile(fs, path)
 	must(h.t, err)
-	table[page*4096+100] ^= 1
+	harm(table[page*4096:][:4096])
 	must(h.t, errors.Join(disk.ReplaceFile(fs, path, table), disk.ReplaceFile(fs, "data/state/damaged", nil)))
 	return table
 }
@@ -114,7 +118,22 @@ func TestTwoDamagedStatesOfDifferentSizesMakeASoundOne(t *testing.T) {
 	})
 }
 
-func TestStatesDamagedInTheSameRowsAreKept(t *testing.T) {
+func TestStatesWithOneWrongBitInTheSameRowsMend(t *testing.T) {
+	for _, at := range []int{1, 5, 100, 4095} { // in the checksum, the length, a row, and the padding
+		bubble.Run(t, func(t *testing.T) {
+			sound, a, b := grown(t, vfs.NewMem(), 10), grown(t, vfs.NewMem(), 10), grown(t, vfs.NewMem(), 10)
+			for _, h := range []*host{a, b} {
+				h.harmPage(3, func(page []byte) { page[at] ^= 1 << (at % 7) })
+			}
+			b.mendFrom(&network{})
+			a.mendFrom(newHosts(t, map[string]*host{"b": b}))
+			a.join(sound, sound.Ledger.Size())
+		})
+	}
+}
+
+// This is the limit same-rows-damaged-past-a-loss. No copy of the rows is left, so the node must say so, and keep what it has.
+func TestStatesDestroyedInTheSameRowsAreKeptAndRefused(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		a, b := grown(t, vfs.NewMem(), 10), grown(t, vfs.NewMem(), 10)
 		table := a.spoilPage(3)
@@ -126,6 +145,8 @@ func TestStatesDamagedInTheSameRowsAreKept(t *testing.T) {
 		err := a.Fetch(ctx, a.folder)
 		if !errors.Is(err, context.DeadlineExceeded) || !holdsFile(a.folder.FS, "data", table) {
 			t.Fatalf("the fetch ends with %v, or the table is gone", err)
+		} else if cause := a.NoState(); !strings.Contains(cause, "no source has a sound copy of the rows from key") {
+			t.Fatalf("it says %q", cause)
 		}
 		known.Bug(t, "same-rows-damaged-past-a-loss", func() error { return known.Symptom("%w", err) })
 	})

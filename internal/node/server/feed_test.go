@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/feedindex"
@@ -85,6 +87,40 @@ func TestAPageOfAFeedWaitsOnlySoLongForABucketAndAlwaysMovesOn(t *testing.T) {
 				t.Fatalf("the page from %d ends at %d after %v (%v)", from, next, took, err)
 			}
 			from = next
+		}
+	})
+}
+
+// A checked feed needs nodes that agree, and one with a new disk cannot know whom the lost entries concerned.
+func TestAFeedEndsAtALossWhateverTheIndexKnows(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		s := serverWithRemotePacks(t)
+		l := s.Pipeline.Ledger
+		fromBefore := feedindex.New(feedindex.Config{
+			FS: vfs.NewMem(), Path: "feeds", Ledger: l, StateSize: l.Size, SegmentHeight: 6, Log: slog.New(slog.DiscardHandler),
+			GetAll:  func([][]byte) ([][]byte, error) { return nil, nil },
+			Visit:   func(_, _ []byte, _ func(key, value []byte) bool) error { return nil },
+			Members: func() []string { return []string{"bank1"} },
+		})
+		defer fromBefore.Close()
+		fromBefore.CatchUp(t.Context())
+		loss := l.Segment(3).Span
+		if first, _ := fromBefore.Feed([]string{"bank1"}).Next(0); first < loss.End {
+			t.Fatalf("the index passes over only %d entries", first)
+		}
+		l.Release(loss)
+		l.AcceptLoss(loss)
+		for _, s.Feeds = range []*feedindex.Index{s.Feeds, fromBefore} {
+			var err error
+			reply := &protocol.EventsReply{}
+			for err == nil && reply.Next <= loss.First {
+				p := &page{Server: s, ledger: l, reply: reply, room: protocol.MaxEntriesBytes}
+				p.call.Entries = protocol.Entries{From: reply.Next, Member: "bank1", Limit: protocol.MaxEntries}
+				err = p.fillFeed(t.Context(), l.Size())
+			}
+			if want := protocol.AcceptedLoss(governance.Span(loss), loss.End); reply.Next != loss.First || err == nil || err.Error() != want.Error() {
+				t.Errorf("the feed ends at %d, with %v", reply.Next, err)
+			}
 		}
 	})
 }

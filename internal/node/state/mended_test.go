@@ -36,7 +36,7 @@ func damagedCopy(t *testing.T, tables string) *Snapshot {
 	must(0, s.Close())
 	for _, path := range must(filepath.Glob(filepath.Join(config.Dir, "*.table"))) {
 		if file := must(os.ReadFile(path)); bytes.Contains(file, []byte("~bad:true")) {
-			file[0]++
+			file[0] ^= 0xff // One wrong bit would be mended.
 			must(0, os.WriteFile(path, file, 0o600))
 		}
 	}

@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+
+	"tidewater.example/tidewater/internal/node/disk"
 )
 
 // This file reads what is left of damaged tables. The caller must check the rows against their digest.
@@ -15,7 +18,7 @@ type Remain struct {
 }
 
 // Remains returns, by key, the flushed rows from start up to end, which must not lie past NextBlock(start). An empty end means
-// no limit. It passes over bad blocks, and tells whether there were none.
+// no limit. It mends a block that has one wrong bit, passes over other bad ones, and tells whether there were none.
 func (v *View) Remains(start, end []byte) (rows map[string]Remain, whole bool) {
 	rows, whole = map[string]Remain{}, true
 	for _, r := range v.version.runs {
@@ -27,9 +30,9 @@ func (v *View) Remains(start, end []byte) (rows map[string]Remain, whole bool) {
 		if t == nil || !within(from) {
 			continue
 		}
-		page, _, err := t.find(from)
+		page, pages, err := t.find(from)
 		if err == nil {
-			_, err = t.visitBlock(page, func(found *row) {
+			_, err = t.visitBlock(page, t.mendedBlock(page, pages), func(found *row) {
 				if _, hidden := rows[string(found.key)]; !hidden && within(found.key) {
 					rows[string(found.key)] = Remain{bytes.Clone(found.value), found.deleted, whole}
 				}
@@ -40,9 +43,23 @@ func (v *View) Remains(start, end []byte) (rows map[string]Remain, whole bool) {
 	return rows, whole
 }
 
-// visitBlock lends out the rows of the block that begins at a page, and returns how many pages it has.
-func (t *table) visitBlock(page int, visit func(*row)) (pages int, err error) {
-	c := cursor{tables: []*table{t}, page: page}
+// mendedBlock returns a block with its one wrong bit put right, or nil if that is not what it needs.
+func (t *table) mendedBlock(page, pages int) []byte {
+	block := aligned(pages * pageBytes)
+	if t.readPages(block, page, false) != nil {
+		return nil
+	}
+	bit, found := disk.WrongBit(binary.LittleEndian.Uint32(block), disk.Checksum(t.place(page), block[4:]), len(block)-4)
+	if !found {
+		return nil
+	}
+	block[bit/8] ^= 1 << (bit % 8)
+	return block
+}
+
+// visitBlock lends out the rows of the block that begins at a page, and returns how many pages it has. It reads the block unless it is given it.
+func (t *table) visitBlock(page int, block []byte, visit func(*row)) (pages int, err error) {
+	c := cursor{tables: []*table{t}, page: page, window: block}
 	defer c.close()
 	for c.next() {
 		if visit(&c.row); len(c.list) == 0 {
@@ -61,7 +78,7 @@ func (t *table) rebuildSeparators() (separators, error) {
 	next, afterBad := bytes.Clone(t.first), false // the least key that the next page may hold
 	for page := 0; page < t.pages; {
 		var first, last []byte
-		pages, err := t.visitBlock(page, func(r *row) {
+		pages, err := t.visitBlock(page, nil, func(r *row) {
 			if last = append(last[:0], r.key...); first == nil {
 				first = bytes.Clone(r.key)
 			}
