@@ -15,7 +15,9 @@ import (
 type Bill struct {
 	Position uint64 `json:"position"`
 	trade.Bill
-	Lapsed bool `json:"offer_lapsed,omitempty"` // its offer is over by the nodes' clock, and locks nothing
+	Lapsed bool `json:"offer_lapsed,omitempty"` // its offer is over by ledger time, and locks nothing
+	// ClocksDisagree says that this machine's clock, or the voters', contradicts Lapsed.
+	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
 }
 
 // Bill reads a bill. If there is none, the error's rule is trade.RuleNotFound.
@@ -26,7 +28,7 @@ func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) 
 			return nil, err
 		}
 		l.now = at.Time
-		return &Bill{at.Position, bill, l.offer(&bill.Offer)}, nil
+		return &Bill{at.Position, bill, l.offer(&bill.Offer), l.disagreeOnOffer(&bill.Offer)}, nil
 	})
 }
 

@@ -48,6 +48,9 @@ type Options struct {
 	// Timeout bounds a call whose context has no deadline. The default is 10 s. A read goes on past it while
 	// a large answer is still arriving.
 	Timeout time.Duration
+	// Clock is the time that the client signs and tells the nodes. The default is time.Now. One that returns the zero
+	// time leaves the client's deadlines to the voters' clocks alone.
+	Clock func() time.Time
 	// Ephemeral starts a new session, and writes nothing to the profile.
 	Ephemeral bool
 	// NoSession takes answers that are older than earlier ones. It is for a monitor, to which a node that

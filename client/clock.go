@@ -48,7 +48,7 @@ func (w *network) boundClock(n *node) {
 		n.ceiling.Store(math.MaxInt64)
 		return
 	}
-	latest := max(int64(entry.TimeOf(time.Now()))-w.client.elapsed().Milliseconds(), w.certifiedClock)
+	latest := max(int64(cmp.Or(w.client.ownClock(), entry.TimeOf(time.Now())))-w.client.elapsed().Milliseconds(), w.certifiedClock)
 	for _, other := range w.nodes {
 		if other.owner != n.owner && other.up {
 			latest = max(latest, other.clock.Load())
@@ -79,4 +79,29 @@ func (w *network) askForProofOfTime(l *link) {
 // requestTime returns the ledger time from which the lifetime of a request for this entry node runs.
 func (n *node) requestTime() entry.Time {
 	return entry.Time(min(n.clock.Load(), n.ceiling.Load())).Add(n.client.elapsed())
+}
+
+// sameClockWithin is how far this machine's clock may be from a node's, and count as the same.
+const sameClockWithin = 5 * time.Second
+
+// ownClock returns the time on this machine, or 0 if the client tells none.
+func (c *Client) ownClock() entry.Time {
+	now := time.Now
+	if c.options.Clock != nil {
+		now = c.options.Clock
+	}
+	if t := entry.TimeOf(now()); 0 < t && t < entry.MaxClock {
+		return t
+	}
+	return 0
+}
+
+// clockToSign returns the signer's clock for a request to this entry node. A small error would only mark the machine
+// that signed it, so the node's time then stands in.
+func (n *node) clockToSign() entry.Time {
+	own, told := n.client.ownClock(), n.time()
+	if told.Add(-sameClockWithin) <= own && own <= told.Add(sameClockWithin) {
+		return told
+	}
+	return own
 }

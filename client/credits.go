@@ -11,7 +11,9 @@ import (
 // Credit is a letter of credit as of one position.
 type Credit struct {
 	Position uint64 `json:"position"`
-	Expired  bool   `json:"expired"` // the expiry that it has at that position has passed, by the nodes' clock now
+	Expired  bool   `json:"expired"` // the expiry that it has at that position has passed, by ledger time
+	// ClocksDisagree says that this machine's clock, or the voters', contradicts Expired.
+	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
 	trade.Credit
 }
 
@@ -23,7 +25,7 @@ func (c *Client) Credit(ctx context.Context, read Read, id string) (*Credit, err
 			return nil, err
 		}
 		l.now = at.Time
-		return &Credit{at.Position, l.isPast(credit.Expiry), credit}, nil
+		return &Credit{at.Position, l.isPast(credit.Expiry), l.disagree(credit.Expiry), credit}, nil
 	})
 }
 

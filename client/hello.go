@@ -4,16 +4,15 @@ import (
 	"errors"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// greetEvery keeps the client's clock fresh at the nodes, which hold their own clocks to the members'.
+// greetEvery keeps the client's clock fresh at the nodes, which hold ledger time to the members' clocks.
 const greetEvery = time.Minute
 
 // greet tells the node what it should know of this client. It is the link's first call.
 func (l *link) greet() {
-	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Rivals: !l.node.trusted, Clock: entry.TimeOf(time.Now())}
+	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Rivals: !l.node.trusted, Clock: l.node.client.ownClock()}
 	_, _ = l.send(protocol.KindHello, protocol.JSON(hello), openCall{waiter: greeting{l}})
 }
 

@@ -39,16 +39,17 @@ func (q ListQuery) start(member string) ([]byte, error) {
 
 // Item is a bill, credit, drawing or instruction on a list. One of its last four fields is set.
 type Item struct {
-	Kind        trade.Kind     `json:"kind"`
-	ID          string         `json:"id"` // of a drawing, its credit's
-	Summary     string         `json:"summary"`
-	Expired     bool           `json:"expired,omitempty"`      // of a credit, as in Credit
-	Lapsed      bool           `json:"offer_lapsed,omitempty"` // of a bill, as in Bill
-	For         []string       `json:"for,omitempty"`          // the members, since succeeded, from whose lists it comes
-	Bill        *trade.Bill    `json:"bill,omitempty"`
-	Credit      *trade.Credit  `json:"credit,omitempty"`
-	Drawing     *trade.Drawing `json:"drawing,omitempty"`
-	Instruction *Instruction   `json:"instruction,omitempty"`
+	Kind           trade.Kind     `json:"kind"`
+	ID             string         `json:"id"` // of a drawing, its credit's
+	Summary        string         `json:"summary"`
+	Expired        bool           `json:"expired,omitempty"`         // of a credit, as in Credit
+	Lapsed         bool           `json:"offer_lapsed,omitempty"`    // of a bill, as in Bill
+	ClocksDisagree bool           `json:"clocks_disagree,omitempty"` // on either of those
+	For            []string       `json:"for,omitempty"`             // the members, since succeeded, from whose lists it comes
+	Bill           *trade.Bill    `json:"bill,omitempty"`
+	Credit         *trade.Credit  `json:"credit,omitempty"`
+	Drawing        *trade.Drawing `json:"drawing,omitempty"`
+	Instruction    *Instruction   `json:"instruction,omitempty"`
 }
 
 // ListPage is a run of a list exactly as it is at Position, in order of kind and id. Paging meets, once,
@@ -106,6 +107,9 @@ func pageOf(call *protocol.List, reply *protocol.ListReply, l *lapses) (*ListPag
 		}
 		if item.Lapsed = item.Bill != nil && l.offer(&item.Bill.Offer); item.Lapsed {
 			item.Summary += "; the offer has lapsed"
+		}
+		if item.ClocksDisagree = item.Credit != nil && l.disagree(item.Credit.Expiry) || item.Bill != nil && l.disagreeOnOffer(&item.Bill.Offer); item.ClocksDisagree {
+			item.Summary += DisagreeNote
 		}
 		if item.Instruction != nil {
 			item.Instruction.Position = page.Position

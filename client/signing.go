@@ -97,6 +97,9 @@ func (f *flight) sign() (err error) {
 		key, number = c.profile.GovernanceKey, c.profile.GovernanceKeyNumber
 	}
 	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Extras: f.Extras, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
+	if f.Extras.Serial.Number > 0 { // the ledger takes extras
+		f.request.Clock = f.link.node.clockToSign()
+	}
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)
 	}

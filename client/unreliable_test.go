@@ -228,4 +228,6 @@ func (u *unreliable) result(body []byte, outcome state.Outcome, doubtful bool) p
 func (*unreliable) Elapsed() time.Duration             { return 0 }
 func (*unreliable) CheckVote(*governance.Roster) error { return nil }
 func (*unreliable) AskRoot()                           {}
+func (*unreliable) AskTime(_, _ entry.Time) bool       { return false }
+func (*unreliable) High() entry.Time                   { return 0 }
 func (*unreliable) Entries() state.Entries             { return nil }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -30,13 +31,17 @@ func (f Freshness) IsZero() bool { return f.Ref == "" && f.MaxAge == 0 }
 
 // Check holds a verified receipt to the demand. Any member can put any reference on a note or a record, so only a certification's counts.
 func (f Freshness) Check(p *receipt.Proved) error {
+	dated := p.Time
+	if p.Clock != 0 && p.Time > p.Clock.Add(governance.DateSlack) {
+		dated = p.Clock // the voters' clocks may have been fast, and the entry would then seem new for longer
+	}
 	switch {
 	case f.Ref != "" && p.Write.Op != trade.OpCertify:
 		return fmt.Errorf("%w: only a certification answers to a reference, so ask for one under %q", ErrStale, f.Ref)
 	case f.Ref != "" && p.Write.Ref != f.Ref:
 		return fmt.Errorf("%w: the certification has the reference %q, so ask for one under %q", ErrStale, p.Write.Ref, f.Ref)
-	case f.MaxAge != 0 && p.Time < f.Now.Add(-f.MaxAge):
-		return fmt.Errorf("%w: it is dated %v, which is over %v ago, so ask for a new certification", ErrStale, p.Time, f.MaxAge)
+	case f.MaxAge != 0 && dated < f.Now.Add(-f.MaxAge):
+		return fmt.Errorf("%w: it is dated %v, which is over %v ago, so ask for a new certification", ErrStale, dated, f.MaxAge)
 	case f.MaxAge != 0 && p.Time > f.Now.Add(clockSlack):
 		return fmt.Errorf("%w: it is dated %v, and this machine's clock says %v, so its age is unknown", ErrStale, p.Time, f.Now)
 	}

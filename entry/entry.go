@@ -38,11 +38,12 @@ const (
 	KindElection
 	KindOrder
 	KindEnlistments
+	KindClocks
 )
 
 func (k Kind) String() string {
-	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order", "enlistments"}
-	if k < KindGenesis || k > KindEnlistments {
+	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order", "enlistments", "clock"}
+	if k < KindGenesis || k > KindClocks {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindGenesis]

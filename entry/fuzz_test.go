@@ -26,6 +26,7 @@ func FuzzFormats(f *testing.F) {
 	f.Add((&entry.Root{Term: 1, Leader: "n1", Nonces: []entry.Nonce{{1}}}).Entry())
 	f.Add(entry.Genesis([]byte("{}")))
 	f.Add(entry.Transition(set))
+	f.Add((&entry.Clocks{Held: true, Readings: []entry.Reading{{Node: "n1", Size: 300, Clock: 5}, {Node: "n2"}}}).Entry())
 	f.Add(entry.Enlistments([]entry.Signer{{Node: "n1"}}))
 	f.Add(entry.Handover(entry.Link{Set: set, Path: []merkle.Hash{{}}, Certificate: &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}}))
 	root := entry.SignedRoot{Position: 3, Root: &entry.Root{Term: 1, Leader: "n1"}}
@@ -64,6 +65,9 @@ func FuzzFormats(f *testing.F) {
 		}
 		if enlistments, err := entry.ParseEnlistments(data); err == nil {
 			same("enlistments entry", entry.Enlistments(enlistments))
+		}
+		if clocks, err := entry.ParseClocks(data); err == nil {
+			same("clock entry", clocks.Entry())
 		}
 		if election, err := entry.ParseElection(data); err == nil {
 			same("election entry", election.Entry())

@@ -17,6 +17,8 @@ type Action struct {
 	Rules     Rules          `json:"rules,omitempty"` // replaces the rules of the kinds that it lists
 	Nodes     NodeChange     `json:"nodes,omitzero"`
 	Lost      []Span         `json:"lost,omitempty"` // history whose loss the members accept
+	// ResetTime takes ledger time back to the voters' clocks, if it has leapt past them.
+	ResetTime bool `json:"reset_time,omitempty"`
 }
 
 // IsZero tells whether the change does nothing.
@@ -55,6 +57,7 @@ func (a Action) parts() []part {
 		{[]Kind{KindRules}, len(a.Rules) == 0, func(d *Roster) error { return d.changeRules(a.Rules) }},
 		{[]Kind{KindNodes}, a.Nodes.IsZero(), func(d *Roster) error { return d.changeNodes(a.Nodes) }},
 		{[]Kind{KindRules, KindNodes}, len(a.Lost) == 0, func(d *Roster) error { return d.acceptLoss(a.Lost) }},
+		{[]Kind{KindRules, KindNodes}, !a.ResetTime, (*Roster).resetTime},
 	}
 }
 

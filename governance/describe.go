@@ -99,6 +99,9 @@ func (a Action) Describe() []string {
 	if a.Nodes.Unprotected {
 		say.add("give up the protection against a dishonest member, so that one member could fork the ledger")
 	}
+	if a.ResetTime {
+		say.add("take ledger time back to the voters' clocks, so that what has lapsed early is open again")
+	}
 	for _, s := range a.Lost {
 		say.add("accept that the entries at %v are lost, so that nothing waits for them", s)
 	}

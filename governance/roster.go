@@ -81,6 +81,8 @@ type Roster struct {
 
 	// Lost is the history whose loss the members have accepted, in order and with gaps between the spans.
 	Lost []Span `json:"lost,omitempty"`
+	// TimeResets counts the votes to take ledger time back. The next clock entry carries out each.
+	TimeResets uint64 `json:"time_resets,omitempty"`
 
 	index map[string]int // of Members, by name: every request looks up its member
 	// guesses has a place in Members for each nameHint. The rules look up about six names for a write, and a right guess spares the map.

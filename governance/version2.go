@@ -14,6 +14,9 @@ func (r *Roster) checkVersion(a Action) error {
 	if !r.Has(Successors) && len(a.Members.Succeed) > 0 || !r.Has(AcceptedLosses) && len(a.Lost) > 0 {
 		return rules.NotNow("apply-version", "naming a successor or accepting a loss needs version 2 of apply, and version %d is in force", r.ApplyVersion)
 	}
+	if a.ResetTime && !r.Has(VotersClocks) {
+		return rules.NotNow("apply-version", "resetting ledger time needs version %d of apply, and version %d is in force", VotersClocks.Version(), r.ApplyVersion)
+	}
 	return nil
 }
 

@@ -46,8 +46,8 @@ type Context struct {
 	Position uint64
 	Time     entry.Time
 	Member   string
-	Key      uint32     // the number of the key that signed
-	Clock    entry.Time // the signer's, or 0 if the request has none
+	Key      uint32 // the number of the key that signed
+	Doubt    Doubt  // of Time
 }
 
 // Denial is a rule's reason for not saving a write.
@@ -55,6 +55,8 @@ type Denial struct {
 	Final  bool   // no later state could allow these signed bytes: "refused" rather than "not now"
 	Rule   string // a short name that programs can match, such as "not-holder"
 	Reason string // for people: the rule, and the document's present state
+	// Deadline is the one on which the clocks disagree, if that is the reason.
+	Deadline entry.Time
 }
 
 func (d *Denial) Error() string { return d.Reason }

@@ -20,8 +20,10 @@ type Sketch struct {
 	first, last entry.Time
 }
 
-// HoldsAt tells whether the rules would have made the same sketch at a ledger time.
-func (s *Sketch) HoldsAt(now entry.Time) bool { return s.first <= now && now <= s.last }
+// HoldsAt tells whether the rules would have made the same sketch at a date, which may be in doubt.
+func (s *Sketch) HoldsAt(now entry.Time, d Doubt) bool {
+	return s.first <= now-d.Behind && now+d.Ahead <= s.last
+}
 
 // Change is a row's new value, with blanks for what depends on the write's position.
 type Change struct {
@@ -88,7 +90,8 @@ type Sketcher struct {
 	// Of the sketch under way.
 	start            int // in changes
 	now, first, last entry.Time
-	clock            entry.Time
+	doubt            Doubt
+	undecided        *Denial // of the first deadline on which the clocks disagree
 	concerned        MemberSet
 	objection        *Denial
 }
@@ -99,20 +102,17 @@ func (s *Sketcher) Reset() { s.changes, s.room = s.changes[:0], s.room[:0] }
 // Memory returns the arrays that the latest sketches lie in. They must not be changed.
 func (s *Sketcher) Memory() (changes []Change, room []byte) { return s.changes, s.room }
 
-// Begin starts a sketch. now need only be a guess at the write's ledger time.
-func (s *Sketcher) Begin(now entry.Time) {
+// Begin starts a sketch. now need only be a guess at the write's date, if there is no doubt.
+func (s *Sketcher) Begin(now entry.Time, doubt Doubt) {
 	s.start, s.now, s.first, s.last, s.concerned, s.objection = len(s.changes), now, math.MinInt64, math.MaxInt64, 0, nil
-	s.clock = 0
+	s.doubt, s.undecided = doubt, nil
 }
 
-// SignedAt gives the sketch under way its signer's clock.
-func (s *Sketcher) SignedAt(clock entry.Time) { s.clock = clock }
-
-// Clock returns the signer's clock, or 0 if the request has none.
-func (s *Sketcher) Clock() entry.Time { return s.clock }
-
-// End finishes the sketch with the rules' answer.
+// End finishes the sketch with the rules' answer. If the clocks disagree on a deadline, only an answer that holds for ever stands.
 func (s *Sketcher) End(err error) Sketch {
+	if denial, denied := err.(*Denial); s.undecided != nil && (err == nil || denied && !denial.Final) { //nolint:errorlint // the rules wrap nothing
+		err = s.undecided
+	}
 	if err != nil {
 		s.changes, s.objection = s.changes[:s.start], nil
 	}
@@ -125,9 +125,13 @@ func (s *Sketcher) Object(why *Denial) { s.objection = why }
 // Concern adds to the members in whose feeds the write belongs.
 func (s *Sketcher) Concern(members MemberSet) { s.concerned |= members }
 
-// IsAfter tells whether the write's ledger time is after a moment. The sketch then holds only on that side of it.
+// IsAfter tells whether a deadline has passed. The sketch then holds only on that side of it. If the clocks disagree,
+// the rules go on as if it had not, and End turns the write down.
 func (s *Sketcher) IsAfter(moment entry.Time) bool {
-	if s.now > moment {
+	if s.undecided == nil {
+		s.undecided = s.doubt.Undecided(s.now, moment)
+	}
+	if s.doubt.Passed(s.now, moment) {
 		s.first = max(s.first, moment+1)
 		return true
 	}
@@ -135,7 +139,15 @@ func (s *Sketcher) IsAfter(moment entry.Time) bool {
 	return false
 }
 
-// Now returns the write's ledger time. The sketch then holds at no other.
+// Start is Now for a deadline that runs from the write's date. If that is in doubt, End turns the write down.
+func (s *Sketcher) Start() entry.Time {
+	if s.undecided == nil {
+		s.undecided = s.doubt.CheckStart(s.now)
+	}
+	return s.Now()
+}
+
+// Now returns the write's date. The sketch then holds at no other.
 func (s *Sketcher) Now() entry.Time {
 	s.first, s.last = s.now, s.now
 	return s.now

@@ -71,6 +71,9 @@ func readClaim(r *entry.Reader) (c Claim) {
 // certify requires that a claim is true. All that it says changes only with the bill's version, so a
 // claim that is false at its version is false for good.
 func (s *step) certify(b *Bill) error {
+	if !b.Offer.IsZero() {
+		s.sketcher.IsAfter(b.Offer.Until) // a verifier tells by the entry's date whether the offer had lapsed
+	}
 	switch c := &s.event.Claim; {
 	case c.Version > b.Version && b.Version == 0:
 		return rules.NotNow(RuleNotFound, "bill %s has not been issued", b.ID)

@@ -24,7 +24,7 @@ func (b *Bill) Follow(member string, at entry.Time, w entry.Write) (err error) {
 		return err
 	}
 	s.Member = cmp.Or(e.For, member)
-	s.sketcher.Begin(at)
+	s.sketcher.Begin(at, rules.Doubt{})
 	if (e.Op == OpIssueBill) != (b.Version == 0) {
 		return fmt.Errorf("a document's history has one issue, which comes first, and this is to %s", e.describe())
 	} else if e.Op == OpIssueBill {

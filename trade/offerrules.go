@@ -33,7 +33,7 @@ func (s *step) offer(b *Bill) error {
 			return err
 		}
 	}
-	b.Offer = Offer{OfferTerms: e.Offer, Until: min(s.sketcher.Now()+entry.Time(e.LapseMillis), MaxExpiry)}
+	b.Offer = Offer{OfferTerms: e.Offer, Until: min(s.sketcher.Start()+entry.Time(e.LapseMillis), MaxExpiry)}
 	return s.checkNamed(false, b.newTo(e.Offer.To))
 }
 

@@ -82,11 +82,11 @@ func (w *world) try(member string, write entry.Write) error {
 	var sketcher rules.Sketcher
 	w.changes = map[string][]byte{}
 	sketchAt := func(now entry.Time) rules.Sketch {
-		sketcher.Begin(now)
+		sketcher.Begin(now, rules.Doubt{})
 		return sketcher.End(trade.Judge(&sketcher, w, member, w.key, w.roster, &write))
 	}
 	guess := [...]entry.Time{0, w.time - 1, w.time + 1, trade.MaxExpiry}[(w.position+uint64(len(write.Payload)))%4]
-	if got, want := sketchAt(guess), sketchAt(w.time); got.HoldsAt(w.time) && (!reflect.DeepEqual(got.Err, want.Err) || !reflect.DeepEqual(got.Changes, want.Changes)) {
+	if got, want := sketchAt(guess), sketchAt(w.time); got.HoldsAt(w.time, rules.Doubt{}) && (!reflect.DeepEqual(got.Err, want.Err) || !reflect.DeepEqual(got.Changes, want.Changes)) {
 		panic(fmt.Sprintf("the sketch of %s at %v is %v, and at %v it is %v", trade.Describe(write), guess, got, w.time, want))
 	}
 	for _, change := range sketchAt(w.time).Changes {

@@ -143,7 +143,7 @@ func writeBill(w io.Writer, b *client.Bill) {
 		fmt.Fprintf(w, "Locked\tby drawing %s of credit %s\n", b.Drawing, b.Credit)
 	}
 	if !b.Offer.IsZero() {
-		fmt.Fprintf(w, "Offered\t%s%s\n", b.Offer.Summary(), onlyIf(b.Lapsed, "; the offer has lapsed"))
+		fmt.Fprintf(w, "Offered\t%s%s\n", b.Offer.Summary(), onlyIf(b.Lapsed, "; the offer has lapsed")+onlyIf(b.ClocksDisagree, client.DisagreeNote))
 	}
 	for _, paid := range b.Paid {
 		fmt.Fprintf(w, "Paid for\tto %v, under credit %s\n", paid.Beneficiary, paid.Credit)

@@ -120,7 +120,7 @@ func writeCredit(w io.Writer, c *client.Credit) {
 	if c.Confirmed {
 		fmt.Fprintf(w, "Confirmed\tby %s\n", c.Confirmer())
 	}
-	fmt.Fprintf(w, "Expiry\t%v%s\nDrawn\t%v of the original amount; the cap is %v\n", c.Expiry, onlyIf(c.Expired, " (expired)"), c.Drawn, c.Cap)
+	fmt.Fprintf(w, "Expiry\t%v%s\nDrawn\t%v of the original amount; the cap is %v\n", c.Expiry, onlyIf(c.Expired, " (expired)")+onlyIf(c.ClocksDisagree, client.DisagreeNote), c.Drawn, c.Cap)
 	if pending := c.Amendment; pending.Pending {
 		change := fmt.Sprintf("an amendment to a cap of %v and expiry %v", pending.Terms.Cap, pending.Terms.Expiry)
 		if pending.Cancels {

@@ -30,7 +30,7 @@ func (a *app) proposeCommand() *cobra.Command {
 		Long:  "Propose a change. Proposing is not voting: the proposer votes like any other member.",
 	}
 	for _, kind := range []func() (*cobra.Command, actionMaker){
-		proposeNodes, proposeMember, proposeAuditor, proposeRules, proposePlatform, proposeCode, proposeLoss, proposeFile,
+		proposeNodes, proposeMember, proposeAuditor, proposeRules, proposePlatform, proposeCode, proposeLoss, proposeTime, proposeFile,
 	} {
 		cmd.AddCommand(a.proposing(kind()))
 	}

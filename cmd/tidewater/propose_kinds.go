@@ -154,6 +154,18 @@ Nothing then waits for them. It needs the votes both for a change of nodes and f
 	}
 }
 
+func proposeTime() (*cobra.Command, actionMaker) {
+	cmd := &cobra.Command{
+		Use:   "time",
+		Short: "Take ledger time back, after it has followed wrong clocks",
+		Long: `Take ledger time back to the voters' clocks, if it is over 5 minutes past them. Set those clocks right first.
+Credits, offers and proposals that have lapsed early are then open again, unless a write has ended them.
+It needs the votes both for a change of nodes and for a change of rules.`,
+		Args: cobra.NoArgs,
+	}
+	return cmd, func(basis, []string) (governance.Action, error) { return governance.Action{ResetTime: true}, nil }
+}
+
 func parseRanges(args []string) (spans []governance.Span, err error) {
 	for _, arg := range args {
 		from, to, _ := strings.Cut(arg, "-")

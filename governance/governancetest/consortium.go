@@ -151,6 +151,17 @@ func (c *Consortium) Request(member string, expiry entry.Time, writes ...entry.W
 	return q
 }
 
+// ReadClocks returns a clock entry in which the first nodes, with logs of a size, have signed these clocks.
+func (c *Consortium) ReadClocks(term, size uint64, held bool, clocks ...entry.Time) *entry.Clocks {
+	e := &entry.Clocks{Held: held}
+	for i, clock := range clocks {
+		r := entry.Reading{Node: c.Nodes[i].Name, Size: size, Clock: clock}
+		r.Signature = c.Nodes[i].Key.Sign(r.Message(c.Genesis.ID(), term))
+		e.Readings = append(e.Readings, r)
+	}
+	return e
+}
+
 // Step is one write and the member that makes it.
 type Step struct {
 	Member string

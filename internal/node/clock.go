@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -28,6 +29,18 @@ func (s *session) checkClock(causes *protocol.Causes) {
 		causes.Add(protocol.CauseClockJump, "its clock has jumped %v ahead, and it counts on from the time before. "+
 			"Set the clock right. If it is right now, it is believed after an hour, or at the node's next start", c.Jump.Round(time.Minute))
 	}
+	if c.Off != 0 {
+		causes.Add(protocol.CauseClockJump, "its clock is %v %s most voters'. Set whichever is wrong, since deadlines between them may wait",
+			c.Off.Abs().Round(time.Second), map[bool]string{true: "ahead of", false: "behind"}[c.Off > 0])
+	}
+	if c.Held > 0 {
+		slow := ""
+		if len(c.SlowMembers) > 0 {
+			slow = ", and the clocks of " + strings.Join(c.SlowMembers, ", ") + " are far behind them"
+		}
+		causes.Add(protocol.CauseClockHeld, "the voters' clocks are %v past ledger time%s. After an outage of that length this ends in an hour. "+
+			"Otherwise set the wrong clocks", c.Held.Round(time.Second), slow)
+	}
 	if c.PastMembers > 0 {
 		causes.Add(protocol.CauseClockJump, "its clock is %v ahead of the clocks of the members' systems, and it goes by theirs. "+
 			"Set whichever is wrong. If theirs are, credits expire late until then", c.PastMembers.Round(time.Minute))
@@ -38,6 +51,6 @@ func (s *session) checkClock(causes *protocol.Causes) {
 	}
 	if c.LedgerAhead > 0 {
 		causes.Add(protocol.CauseClockJump, "ledger time is %v ahead of its clock. "+
-			"If the clock is right, ledger time stands still until then, and credits expire early", c.LedgerAhead.Round(time.Minute))
+			"If the clock is right, ledger time stands still until then, and credits expire early. From version 6 of the rules, 'tidewater propose time' takes it back", c.LedgerAhead.Round(time.Minute))
 	}
 }

@@ -66,6 +66,8 @@ type loneLeader struct{ worked, tick time.Duration }
 func (*loneLeader) Elapsed() time.Duration             { return 0 }
 func (*loneLeader) CheckVote(*governance.Roster) error { return nil }
 func (*loneLeader) AskRoot()                           {}
+func (*loneLeader) AskTime(_, _ entry.Time) bool       { return false }
+func (*loneLeader) High() entry.Time                   { return 0 }
 func (*loneLeader) Entries() state.Entries             { return nil }
 
 func (l *loneLeader) clock() time.Duration {

@@ -49,6 +49,7 @@ const (
 	CauseFewKeepers     CauseCode = "few-keepers"
 	CauseClockJump      CauseCode = "clock-jump"
 	CauseClockLeap      CauseCode = "clock-leap"
+	CauseClockHeld      CauseCode = "clock-held"
 )
 
 var levels = map[CauseCode]Level{
@@ -73,6 +74,7 @@ var levels = map[CauseCode]Level{
 	CauseBucketFailing:  Warning,
 	CauseFewKeepers:     Warning,
 	CauseClockJump:      Warning,
+	CauseClockHeld:      Warning,
 }
 
 // CauseCodes returns every kind of cause, in order of name.

@@ -43,6 +43,9 @@ const codeVariable = "TIDEWATER_FAULTS_CODE"
 // clearStop is the exit status of a node that stops with a reason. A panic gives 2.
 const clearStop = 1
 
+// skewVariable, if set in a node's environment, is how far its clock is off when it starts.
+const skewVariable = "TIDEWATER_FAULTS_SKEW"
+
 // RunNode runs the production node in dir on a disk and a clock that can be made to fail. It returns
 // the process's exit status.
 func RunNode(dir string) int {
@@ -51,6 +54,9 @@ func RunNode(dir string) int {
 	version.Code = cmp.Or(os.Getenv(codeVariable), version.Code)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	drive, skew := disk.New(), new(atomic.Int64)
+	if atStart, err := time.ParseDuration(os.Getenv(skewVariable)); err == nil {
+		skew.Store(int64(atStart))
+	}
 	if err := drive.KeepRefusalsIn(refusalsIn(dir)); err != nil {
 		panic(fmt.Sprint("the test hardware failed: ", err))
 	}

@@ -48,6 +48,7 @@ type machines struct {
 	output  map[string]*os.File // our end of it
 	wired   map[string]map[string]string
 	codes   map[string]string            // the code version of each node that is not to run this build's
+	skews   map[string]time.Duration     // of the clocks of nodes that start from now on
 	buckets map[string]*badbucket.Bucket // nil in a run with none
 	real    map[string]*badbucket.Real   // likewise
 	keepers map[string]bool              // the nodes with a real bucket that drop nothing; nil if the run has none
@@ -68,6 +69,7 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 			command = exec.Command(config.Earlier, "node", dir)
 		}
 		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1", codeVariable+"="+m.codes[name])
+		command.Env = append(command.Env, skewVariable+"="+m.skews[name].String())
 		if scenarios[config.Scenario].aged {
 			command.Env = append(command.Env, agedVariable+"=1")
 		}

@@ -99,6 +99,7 @@ var scenarios = map[string]scenario{
 	"failed-syncs": {round: failedSyncs},
 	"pass-lead":    {round: passLead},
 	"clock-jump":   {round: clockJump},
+	"wrong-start":  {round: wrongStart},
 	"impatient":    {round: impatient, linked: true},
 }
 

@@ -49,6 +49,37 @@ func clockJump(l *local, round int) {
 	}
 }
 
+// wrongStart cuts the power, and starts the voters with clocks that are hours or years off: all or half of them, ahead or
+// behind. No node can tell that from an outage of that length. The leader is then killed, and at last the clocks are set.
+func wrongStart(l *local, round int) {
+	defer l.begin(record.Fault{Kind: record.WrongStart, Nodes: l.voters})()
+	skew, wrong := between(l.draw, time.Hour, 2*365*24*time.Hour), l.lineUp(true)
+	if round%2 == 1 {
+		wrong = wrong[:(len(wrong)+1)/2]
+	}
+	if round%4 >= 2 {
+		skew = -skew
+	}
+	startWith := func(skews map[string]time.Duration) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.skews = skews
+	}
+	skews := map[string]time.Duration{}
+	for _, name := range wrong {
+		skews[name] = skew
+	}
+	startWith(skews)
+	l.aim(kindNamed("power-loss"), time.Second, l.voters)()
+	time.Sleep(outlast)
+	l.strike("kill", time.Second, l.lineUp(true)[0])
+	time.Sleep(outlast)
+	startWith(nil)
+	for _, name := range wrong {
+		l.set(name, hardware{})
+	}
+}
+
 // impatient adds clients that give each write up after a while, and are told whether it may yet be saved. Every
 // other round is one of mixed. In the rest the leader takes writes that it cannot answer, and no majority is up
 // for longer than an entry node keeps them. The clients then reach only one follower, and half of those rounds are played again with all in reach.

@@ -168,7 +168,7 @@ func (s *stage) nameTermAhead(ahead time.Duration, audience ...int) {
 }
 
 func TestALateDateLetsNoLiarSplitTheTerms(t *testing.T) {
-	story(t, 8, func(s *stage) {
+	storyAtVersion5(t, 8, func(s *stage) {
 		s.tellStory(s.turnLiar()().writeAt(epoch.Add(s.now+9*time.Minute)), 1, 2, 3, 4, 5)
 		s.expect(s.node(2).state.Time() > epoch.Add(8*time.Minute), "n2 takes the date")
 		s.nameTermAhead(8*time.Minute, 2, 3, 4, 5)
@@ -177,7 +177,7 @@ func TestALateDateLetsNoLiarSplitTheTerms(t *testing.T) {
 }
 
 func TestAFastClockLetsNoLiarSplitTheTerms(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.machine(2).skew = time.Hour
 		s.runFor(2 * time.Second)
 		s.turnLiar()
@@ -192,7 +192,7 @@ func TestAFastClockLetsNoLiarSplitTheTerms(t *testing.T) {
 }
 
 func TestAVoterWithASlowClockFollowsTheOthersToAHighTerm(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyOfBothDatings(t, 4, func(s *stage) {
 		s.kill(4)
 		s.runFor(2 * time.Second)
 		s.nameTermAhead(-time.Second, 2, 3)
@@ -209,7 +209,7 @@ func TestRestartsLetNoLiarMoveLedgerTimeOn(t *testing.T) {
 	effort.Medium(t)
 	for _, restarted := range [][]int{{2}, {2, 3, 4}} {
 		t.Run(fmt.Sprint(restarted), func(t *testing.T) {
-			story(t, 4, func(s *stage) {
+			storyAtVersion5(t, 4, func(s *stage) {
 				log := s.turnLiar()()
 				for term := uint64(2); term <= 3; term++ {
 					s.restart(restarted...)
@@ -236,14 +236,14 @@ func TestRestartsLetNoLiarMoveLedgerTimeOn(t *testing.T) {
 }
 
 func TestAVoterOfAnEvenSetThatStartsWithASlowClockTakesAnInheritedTailInTime(t *testing.T) {
-	story(t, 6, func(s *stage) {
+	storyOfBothDatings(t, 6, func(s *stage) {
 		s.startWithSlowClocksAndAnOldLog(1)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 	}, longWrong)
 }
 
 func TestHalfAnEvenSetStartsWithSlowClocks(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.save(1)
 		s.settle()
 		s.kill(2, 3, 4)

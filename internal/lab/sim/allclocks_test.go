@@ -12,7 +12,7 @@ func TestAllNodesStartHoursAheadAndNoMemberKnowsBetter(t *testing.T) {
 	const skew = 20 * time.Hour
 	for name, tell := range map[string]bool{"no member tells the time": false, "the members share the fault": true} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtVersion5(t, 3, func(s *stage) {
 				s.membersTellTime, s.membersSkew = tell, skew
 				s.startAllAhead(skew)
 				s.recover()

@@ -17,7 +17,7 @@ import (
 func TestAClaimedCommitPointLetsNoFalseDatePass(t *testing.T) {
 	for name, claims := range map[string]bool{"control": false, "claimed": true} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtVersion5(t, 3, func(s *stage) {
 				s.save(1)
 				s.machine(1).skew = 20 * time.Hour
 				s.tamper(func(l letter) {
@@ -45,7 +45,7 @@ func TestAClaimedCommitPointLetsNoFalseDatePass(t *testing.T) {
 
 func TestVotersGiveUpALeaderThatKeepsSendingAFalseDate(t *testing.T) {
 	effort.Medium(t)
-	story(t, 5, func(s *stage) {
+	storyAtVersion5(t, 5, func(s *stage) {
 		s.free = true
 		s.machine(1).skew = 20 * time.Hour
 		s.tamper(func(l letter) { // it believes every clock to agree with its own, and ignores their refusals
@@ -126,7 +126,7 @@ func TestAFollowerStopsOnACertifiedEntryThatItRefuses(t *testing.T) {
 }
 
 func TestNoNodeCanUseUpTheTerms(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		for _, term := range []uint64{math.MaxInt64 - 1, uint64(epoch)} {
 			s.forge(3, 1, consensus.Message{Kind: consensus.KindOutdated, Term: term})
 			s.forge(3, 2, consensus.Message{Kind: consensus.KindOutdated, Term: term})
@@ -194,7 +194,7 @@ func TestALiarsFalseDateIsNotTakenForAnInheritedOne(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, test.voters, func(s *stage) {
+			storyOfBothDatings(t, test.voters, func(s *stage) {
 				s.machine(2).skew = test.skew
 				s.save(1)
 				s.runFor(3 * time.Second)
@@ -221,7 +221,7 @@ func TestALiarsFalseDateIsNotTakenForAnInheritedOne(t *testing.T) {
 
 // Three clocks of four were wrong when the write was saved, and the voter that refused it is needed.
 func TestASavedEntryWithALateDateIsTakenInAnEvenSet(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.isolate(4)
 		for n := 1; n <= 3; n++ {
 			s.machine(n).skew = time.Hour

@@ -143,7 +143,7 @@ func TestVoterWithASlowClockStillHelpsCommit(t *testing.T) {
 }
 
 func TestEntryDatedFarAheadNeverCounts(t *testing.T) {
-	storyAtBothVersions(t, 3, func(s *stage) {
+	script := func(s *stage) {
 		s.free = true
 		s.tamper(func(l letter) { l.Clock = l.Clock.Add(1000 * time.Hour) }, sentTo(1))
 		s.settle()
@@ -151,7 +151,9 @@ func TestEntryDatedFarAheadNeverCounts(t *testing.T) {
 		s.until("another node leads", func() bool { return s.leader() > 1 })
 		s.recover()
 		s.expect(copiesIn(s.held, write) == 0 && s.node(2).state.Time() <= epoch.Add(s.now), "the date is gone for good")
-	}, longWrong)
+	}
+	t.Run("version 3", func(t *testing.T) { story(t, 3, script, longWrong, atVersion3) })
+	t.Run("version 5", func(t *testing.T) { storyAtVersion5(t, 3, script, longWrong) })
 }
 
 func TestUncommittedLogIsBounded(t *testing.T) {

@@ -9,11 +9,6 @@ import (
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
-const (
-	day  = 24 * time.Hour
-	year = 365 * day
-)
-
 // longWrong has the nodes believe a clock as soon as a script sets it, as they would one that has long been wrong.
 func longWrong(w *weather) { w.timing.JumpWait = time.Nanosecond }
 
@@ -21,8 +16,30 @@ func longWrong(w *weather) { w.timing.JumpWait = time.Nanosecond }
 func clockStory(t *testing.T, founders int, script func(s *stage)) {
 	t.Helper()
 	t.Parallel()
-	t.Run("just jumped", func(t *testing.T) { story(t, founders, script) })
-	t.Run("long wrong", func(t *testing.T) { story(t, founders, script, longWrong) })
+	t.Run("just jumped", func(t *testing.T) { storyOfBothDatings(t, founders, script) })
+	t.Run("long wrong", func(t *testing.T) { storyOfBothDatings(t, founders, script, longWrong) })
+}
+
+func atVersion5(w *weather) { w.version5 = true }
+
+// storyAtVersion5 is for a story of the dating that keeps the voters' clocks out of the log. verdicts_test.go tells it anew.
+func storyAtVersion5(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
+	t.Helper()
+	story(t, founders, script, append(changes, atVersion5)...)
+}
+
+func clockStoryAtVersion5(t *testing.T, founders int, script func(s *stage)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("just jumped", func(t *testing.T) { storyAtVersion5(t, founders, script) })
+	t.Run("long wrong", func(t *testing.T) { storyAtVersion5(t, founders, script, longWrong) })
+}
+
+func storyOfBothDatings(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("version 5", func(t *testing.T) { perform(t, founders, ledByN1(script), append(changes, atVersion5)...) })
+	t.Run("newest version", func(t *testing.T) { perform(t, founders, ledByN1(script), changes...) })
 }
 
 func (s *stage) setClocks(skew time.Duration) {
@@ -48,7 +65,7 @@ func (s *stage) writesWithin(limit time.Duration) bool {
 func TestAllClocksJumpAheadAndLedgerTimeStays(t *testing.T) {
 	for _, jump := range []time.Duration{10 * time.Minute, 12 * time.Hour, year, 200 * year} {
 		t.Run(jump.String(), func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyOfBothDatings(t, 3, func(s *stage) {
 				s.setClocks(jump)
 				s.runFor(2 * time.Second)
 				s.expectLedgerTime(0)
@@ -64,7 +81,7 @@ func TestAllClocksJumpAheadAndLedgerTimeStays(t *testing.T) {
 }
 
 func TestTheWayBackFromAJumpIntoThePastIsNoJump(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.setClocks(-year)
 		s.runFor(2 * time.Second)
 		s.save(1)
@@ -75,7 +92,7 @@ func TestTheWayBackFromAJumpIntoThePastIsNoJump(t *testing.T) {
 }
 
 func TestAJumpThatLastsIsBelieved(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.setClocks(8 * time.Hour) // as when every machine has been suspended
 		s.runFor(9 * time.Second)
 		s.expectLedgerTime(0)
@@ -85,7 +102,7 @@ func TestAJumpThatLastsIsBelieved(t *testing.T) {
 }
 
 func TestAClockThatStartsBehindTheLedgerMayBeSetAtOnce(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.setClocks(-20 * year)
 		s.restart(1, 2, 3)
 		s.recover()
@@ -102,7 +119,7 @@ func (s *stage) startAllAhead(skew time.Duration) {
 }
 
 func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(year)
 		s.expect(!s.writesWithin(time.Minute), "no write is taken")
 		s.expect(s.node(s.leader()).Health(time.Second).Clock.Leap > 364*day, "the leader says why")
@@ -113,7 +130,7 @@ func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
 }
 
 func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(30 * day)
 		began := s.now
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
@@ -125,7 +142,7 @@ func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 func TestTheFirstWriteAfterALongOutageIsInTime(t *testing.T) {
 	for outage, told := range map[time.Duration]bool{2 * day: false, 13 * day: false, 30 * day: true, 59 * day: true} {
 		t.Run(outage.String(), func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtVersion5(t, 3, func(s *stage) {
 				s.membersTellTime, s.membersSkew = told, outage
 				s.startAllAhead(outage)
 				s.expect(s.writesWithin(promisedWait), "a write commits")
@@ -144,7 +161,7 @@ func TestMembersDoNotEndTheWaitForALeap(t *testing.T) {
 		"if it is of a year":        {year, map[string]entry.Time{"bank1": 0, "bank2": 0, "bank3": 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtVersion5(t, 3, func(s *stage) {
 				s.membersTellTime, s.membersSkew, s.memberLeads = true, c.leap, c.leads
 				s.startAllAhead(c.leap)
 				s.expect(!s.writesWithin(9*time.Second), "no write is taken")
@@ -155,7 +172,7 @@ func TestMembersDoNotEndTheWaitForALeap(t *testing.T) {
 
 // Otherwise a quiet month would look like an outage, and the next write would wait.
 func TestAnIdleLedgerKeepsTime(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		size := s.held.size
 		s.setClocks(2 * time.Hour)
 		s.runFor(time.Second)
@@ -198,7 +215,7 @@ func TestALeaderAloneDatesNothingAhead(t *testing.T) {
 
 // Two nodes with wrong clocks have signed a write that n2 lacks. It may be saved, so n2 must come to take it.
 func TestATailDatedAheadDoesNotBlockABareMajority(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.isolate(2)
 		s.machine(1).skew, s.machine(3).skew = 2*day, 2*day
 		s.tamper(withoutCertificate)
@@ -259,7 +276,7 @@ func TestAFollowerTellsLedgerTimeAndNotItsOwn(t *testing.T) {
 }
 
 func TestNoNodeTellsOfALeapThatMayNotCome(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(year)
 		s.runFor(5 * time.Second)
 		for n := 1; n <= 3; n++ {
@@ -269,7 +286,7 @@ func TestNoNodeTellsOfALeapThatMayNotCome(t *testing.T) {
 }
 
 func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(30 * day) // a wait of 10 s
 		s.load(100 * ms)
 		before := s.held.writtenAt
@@ -284,7 +301,7 @@ func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
 
 // Two of the three voters that are left have slow clocks when the leader dies.
 func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyOfBothDatings(t, 5, func(s *stage) {
 		s.free = true
 		longestWait := s.load(20 * ms)
 		s.runFor(300 * ms)
@@ -298,7 +315,7 @@ func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
 
 // The slow ones have just started, so they know of no better clocks than those that dated their logs.
 func TestVotersThatStartWithSlowClocksTakeAnInheritedTailInTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyOfBothDatings(t, 5, func(s *stage) {
 		s.save(1)
 		s.settle()
 		s.kill(4, 5)
@@ -332,35 +349,40 @@ func (s *stage) startWithSlowClocksAndAnOldLog(saved int) {
 }
 
 func TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyOfBothDatings(t, 5, func(s *stage) {
 		s.startWithSlowClocksAndAnOldLog(1)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 	}, longWrong)
 }
 
 func TestSuchVotersTakeATailThatFollowsAQuietSpellInTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyOfBothDatings(t, 5, func(s *stage) {
 		s.startWithSlowClocksAndAnOldLog(0)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 	}, longWrong)
 }
 
+// loseTheFirstWriteAfterAnOutage leaves that write with one voter, and starts two others with slow clocks.
+func (s *stage) loseTheFirstWriteAfterAnOutage() {
+	s.save(1)
+	s.settle()
+	s.kill(4, 5)
+	s.startAllAhead(20 * time.Minute)
+	s.runFor(3 * time.Second)
+	leader := s.leader()
+	other := leader%3 + 1
+	s.block(sentTo(other), hasEntries)
+	s.write(leader)
+	s.runFor(100 * ms)
+	s.kill(leader, other)
+	s.machine(4).skew, s.machine(5).skew = -time.Hour, -time.Hour
+	s.restart(4, 5)
+}
+
 // No certified entry bears out the date of the write that ends an outage.
 func TestSuchVotersTakeTheFirstWriteAfterAnOutageInTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
-		s.save(1)
-		s.settle()
-		s.kill(4, 5)
-		s.startAllAhead(20 * time.Minute)
-		s.runFor(3 * time.Second)
-		leader := s.leader()
-		other := leader%3 + 1
-		s.block(sentTo(other), hasEntries)
-		s.write(leader)
-		s.runFor(100 * ms)
-		s.kill(leader, other)
-		s.machine(4).skew, s.machine(5).skew = -time.Hour, -time.Hour
-		s.restart(4, 5)
+	storyAtVersion5(t, 5, func(s *stage) {
+		s.loseTheFirstWriteAfterAnOutage()
 		began := s.now
 		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
 		known.Bug(t, "slow-clocks-and-old-log", func() error { return known.Excess("the first write's wait", s.now-began, promisedWait, 6*time.Second) })
@@ -370,7 +392,7 @@ func TestSuchVotersTakeTheFirstWriteAfterAnOutageInTime(t *testing.T) {
 func TestAFollowerThatHearsOnlyTheLeaderTellsThePresentTime(t *testing.T) {
 	for _, skew := range []time.Duration{0, -day, day} {
 		t.Run(skew.String(), func(t *testing.T) {
-			story(t, 5, func(s *stage) {
+			storyOfBothDatings(t, 5, func(s *stage) {
 				s.sever(nodes(5), nodes(2, 3, 4))
 				s.machine(5).skew = skew
 				s.restart(5)

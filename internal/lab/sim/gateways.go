@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/node/memberclock"
 )
 
 // gateway is a member's client, which tells the time to the nodes that it reaches.
@@ -17,12 +16,13 @@ type gateway struct {
 
 func (w *world) ownerOf(node string) string { return w.consortium.Node(node).Admission.Report.Owner }
 
-func (w *world) heardFromGateways(p *process) (median entry.Time, leads map[string]entry.Time) {
+// toldByGateways returns the clocks of those that reach a node.
+func (w *world) toldByGateways(p *process) map[string]entry.Time {
 	clocks := map[string]entry.Time{}
 	for _, g := range w.gateways {
 		if g.reaches == nil || slices.Contains(g.reaches, p.id+1) {
 			clocks[g.member] = epoch.Add(w.now + g.skew)
 		}
 	}
-	return memberclock.Weigh(clocks, w.ownerOf(p.name))
+	return clocks
 }

@@ -49,7 +49,7 @@ func (s *stage) stepWith(gateways []gateway, more ...gateway) time.Duration {
 func TestFastGatewaysThatReachEveryNodeDoNotOutweighMostOwners(t *testing.T) {
 	for _, c := range []struct{ voters, right, fast int }{{3, 2, 1}, {4, 3, 1}, {4, 4, 1}, {7, 6, 1}, {7, 4, 3}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			story(t, c.voters, func(s *stage) {
+			storyOfBothDatings(t, c.voters, func(s *stage) {
 				s.startPastTheGap(c.voters)
 				step := s.stepWith(s.atOwnNodes(c.right, 0), guests(c.fast, gap)...)
 				s.expect(step == 0, "ledger time leaps by %v", step)
@@ -69,7 +69,7 @@ func TestSlowOwnersThatAreAMinorityBackdateNothing(t *testing.T) {
 		"or half of the members":                            {3, guests(3, gap, 1, 2, 3)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 4, func(s *stage) {
+			storyAtVersion5(t, 4, func(s *stage) {
 				s.startPastTheGap(4)
 				lag := gap - s.stepWith(s.atOwnNodes(c.slow, 0), c.right...)
 				s.expect(lag == 0, "ledger time lags by %v", lag)
@@ -94,7 +94,7 @@ func TestSlowOwnersBesideAnOlderNodeBackdateNothing(t *testing.T) {
 }
 
 func TestOneFastGatewayAgainstAllOwnersAndManyGuestsOfOneNode(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.startPastTheGap(4)
 		others := append(guests(7, 0, 1), gateway{"fast", gap, nil})
 		known.Bug(t, "last6-more-right-members-leap-time", func() error {
@@ -110,17 +110,17 @@ func TestTwoGatewaysAtEveryNodeAgainstAllVotersAndTheirOwners(t *testing.T) {
 		return s.stepWith(s.atOwnNodes(4, gap), guests(2, 0)...)
 	}
 	t.Run("the two are right", func(t *testing.T) {
-		story(t, 4, func(s *stage) { s.expect(step(s) == 0, "ledger time makes no leap") })
+		storyAtVersion5(t, 4, func(s *stage) { s.expect(step(s) == 0, "ledger time makes no leap") })
 	})
 	t.Run("the two are slow", func(t *testing.T) {
-		story(t, 4, func(s *stage) {
+		storyAtVersion5(t, 4, func(s *stage) {
 			known.Bug(t, "path6-two-slow-gateways-revive-offer", func() error { return known.Excess("the lag", gap-step(s), 0, gap) })
 		})
 	})
 }
 
 func TestOneFastGatewayAgainstTwoRightOwnersOfFour(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.startPastTheGap(4)
 		known.Bug(t, "fast-gateway-outweighs-few-members", func() error {
 			return known.Excess("the leap", s.stepWith(s.atOwnNodes(2, 0), guests(1, gap)...), 0, gap)
@@ -129,7 +129,7 @@ func TestOneFastGatewayAgainstTwoRightOwnersOfFour(t *testing.T) {
 }
 
 func TestOneSlowVoterOfABareMajorityBesideAGatewayThatIsSecondsFast(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtVersion5(t, 5, func(s *stage) {
 		s.kill(4, 5)
 		s.startAllAhead(gap)
 		s.machine(3).skew = 0
@@ -142,7 +142,7 @@ func TestOneSlowVoterOfABareMajorityBesideAGatewayThatIsSecondsFast(t *testing.T
 }
 
 func TestAJumpOfVotersAndMembersMovesNoLedgerTimeInARollingRestart(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.free, s.gateways = true, guests(2, gap)
 		s.setClocks(gap)
 		s.restart(1)

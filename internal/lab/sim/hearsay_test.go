@@ -20,7 +20,7 @@ func (s *stage) startBesideALiar(clock entry.Time) {
 }
 
 func TestOneFalseClockPutsNoNodeInATermThatTheOthersIgnore(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyOfBothDatings(t, 4, func(s *stage) {
 		s.startBesideALiar(1 << 47)
 		s.forge(4, 2, consensus.Message{Kind: consensus.KindOutdated, Term: 1 << 46})
 		s.settle()
@@ -29,7 +29,7 @@ func TestOneFalseClockPutsNoNodeInATermThatTheOthersIgnore(t *testing.T) {
 }
 
 func TestOneFalseClockLetsNoFalseDatePass(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		nextYear := epoch.Add(365 * 24 * time.Hour)
 		s.startBesideALiar(nextYear)
 		log := s.newTale(3, entriesOf(s.node(2).tip))
@@ -77,7 +77,7 @@ func TestAFalseLeadersAnswerHoldsUpNoLaterRead(t *testing.T) {
 
 // The operator of n1 also runs n5, which is no voter, and claims the lead with that.
 func TestALiarWithTwoNodesIsNoSecondHolderOfAFalseDate(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.save(1)
 		s.settle()
 		tenYears := epoch.Add(10 * 365 * 24 * time.Hour)
@@ -94,7 +94,7 @@ func TestALiarWithTwoNodesIsNoSecondHolderOfAFalseDate(t *testing.T) {
 
 // Clients sign their expiries by that time.
 func TestALeadersWordMovesTheTimeThatANodeTellsOnlySoFar(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyOfBothDatings(t, 4, func(s *stage) {
 		s.save(1)
 		s.turnLiar()
 		s.forge(1, 2, consensus.Message{Kind: consensus.KindPing, Clock: epoch, Size: uint64(epoch.Add(365 * 24 * time.Hour))})

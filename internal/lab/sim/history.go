@@ -20,6 +20,7 @@ type record struct {
 	retired       set
 	write         string // the member and reference of a write, or its version
 	body          string // of a write
+	hasClocks     bool   // the log has a clock entry
 	version       uint64 // of the contested record
 	writtenAt     entry.Time
 	campaign      entry.Campaign // of an election entry
@@ -93,6 +94,7 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 	r := &record{
 		parent: parent, size: size, term: parent.term, kind: entry.KindOf(data), data: data,
 		current: parent.current, next: parent.next, retired: parent.retired, writtenAt: parent.writtenAt, version: parent.version,
+		hasClocks: parent.hasClocks || entry.KindOf(data) == entry.KindClocks,
 	}
 	switch r.kind {
 	case entry.KindWrite:
@@ -101,6 +103,9 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 		write, err := entry.ParseWrite(body)
 		must(err)
 		r.write, r.body, r.writtenAt = header.Member+" "+write.Ref, string(body), epoch.Add(w.now)
+		if write.Ref == "" {
+			r.write = fmt.Sprint(write.Document, " ", write.Version)
+		}
 		if write.Document == contested {
 			r.write, r.version = fmt.Sprint(contested, " ", write.Version), parent.version+1
 		}

@@ -11,7 +11,7 @@ import (
 
 // To the voters this is the same as a power cut of 20 hours, after which they must go on. Only the members' clocks tell the two apart.
 func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
-	clockStory(t, 3, func(s *stage) {
+	clockStoryAtVersion5(t, 3, func(s *stage) {
 		s.membersTellTime = true
 		s.startAllAhead(20 * time.Hour)
 		s.expectLedgerTime(0)
@@ -23,7 +23,7 @@ func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
 }
 
 func TestAWriteAtTheStartWaitsForOtherMembersToConnect(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.startAllAhead(20 * time.Hour)
 		s.load(10 * ms)
 		s.runFor(800 * ms)
@@ -35,7 +35,7 @@ func TestAWriteAtTheStartWaitsForOtherMembersToConnect(t *testing.T) {
 
 // Such a write is "not now" until the ledger's own time has passed its deadline.
 func TestAWriteThatIsTooLateMakesTheLeapToo(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(10 * time.Minute)
 		s.runFor(3 * time.Second)
 		leader := s.node(s.leader())
@@ -46,7 +46,7 @@ func TestAWriteThatIsTooLateMakesTheLeapToo(t *testing.T) {
 }
 
 func TestAJumpThatLastsMovesNoLedgerTimePastTheMembers(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.membersTellTime = true
 		s.setClocks(12 * time.Hour)
 		s.runFor(3 * time.Second)
@@ -55,7 +55,7 @@ func TestAJumpThatLastsMovesNoLedgerTimePastTheMembers(t *testing.T) {
 }
 
 func TestClocksThatAreSetBeforeAnyMemberComesDoNoHarm(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.startAllAhead(20 * time.Hour)
 		s.runFor(10 * time.Second)
 		s.expect(s.leader() != 0, "they have elected a leader")
@@ -68,7 +68,7 @@ func TestClocksThatAreSetBeforeAnyMemberComesDoNoHarm(t *testing.T) {
 func TestTheFirstWriteAfterAnOutageIsDatedRight(t *testing.T) {
 	for _, told := range []bool{false, true} {
 		t.Run(fmt.Sprint("members tell the time: ", told), func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtVersion5(t, 3, func(s *stage) {
 				s.membersTellTime, s.membersSkew = told, 20*time.Hour
 				s.startAllAhead(20 * time.Hour)
 				s.expect(s.writesWithin(promisedWait), "a write commits")
@@ -79,7 +79,7 @@ func TestTheFirstWriteAfterAnOutageIsDatedRight(t *testing.T) {
 }
 
 func TestMembersWithSlowClocksDoNotStopLedgerTime(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.membersTellTime, s.membersSkew = true, -time.Hour
 		s.runFor(5 * time.Second)
 		s.expectLedgerTime(0)
@@ -99,7 +99,7 @@ func (s *stage) restartAhead(numbers ...int) {
 }
 
 func TestMembersThatReachOnlyTheirOwnNodesHoldLedgerTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyOfBothDatings(t, 5, func(s *stage) {
 		s.free, s.ownerAlone, s.membersReach = true, true, []int{4, 5}
 		for n := 1; n <= 3; n++ {
 			s.restartAhead(n)
@@ -116,7 +116,7 @@ func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
 		"the members only then reach other voters": {after: []int{2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 4, func(s *stage) {
+			storyAtVersion5(t, 4, func(s *stage) {
 				s.membersReach = c.before
 				s.runFor(2 * time.Second)
 				s.load(50 * ms)
@@ -131,7 +131,7 @@ func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
 }
 
 func TestOneNodesWordOfTheMembersTimeStopsNoLeap(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	storyAtVersion5(t, 4, func(s *stage) {
 		s.startAllAhead(20 * time.Hour)
 		s.restart(4)
 		s.runFor(2 * time.Second)
@@ -144,7 +144,7 @@ func TestOneNodesWordOfTheMembersTimeStopsNoLeap(t *testing.T) {
 func TestOneSlowClockInABareMajorityDoesNotStopLedgerTime(t *testing.T) {
 	for _, lost := range []int{1, 2} {
 		t.Run(fmt.Sprint("without n", lost), func(t *testing.T) {
-			story(t, 4, func(s *stage) {
+			storyOfBothDatings(t, 4, func(s *stage) {
 				s.save(1)
 				s.machine(4).skew = -2 * time.Minute
 				s.runFor(2 * time.Second)
@@ -157,7 +157,7 @@ func TestOneSlowClockInABareMajorityDoesNotStopLedgerTime(t *testing.T) {
 }
 
 func TestAReadHasAnIdleLedgerDatedOnlyPastADeadlineThatHasCome(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.save(1)
 		s.runFor(5 * time.Second)
 		entriesFor := func(deadline time.Duration) uint64 {
@@ -181,7 +181,7 @@ func TestSmallStepsOfAllClocksAddUp(t *testing.T) {
 			if told {
 				weather = append(weather, longWrong)
 			}
-			story(t, 3, func(s *stage) {
+			storyOfBothDatings(t, 3, func(s *stage) {
 				s.membersTellTime = told
 				for step := range 60 {
 					s.setClocks(time.Duration(step*20) * time.Second)
@@ -206,18 +206,18 @@ func TestMembersThatAllReachOneFollowerHoldLedgerTime(t *testing.T) {
 		return time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
 	}
 	t.Run("in an odd set", func(t *testing.T) {
-		story(t, 3, func(s *stage) { s.expect(lead(s) <= 0, "ledger time is not ahead") })
+		storyAtVersion5(t, 3, func(s *stage) { s.expect(lead(s) <= 0, "ledger time is not ahead") })
 	})
 	// To the leader this looks the same as the story in which that follower lies after an outage.
 	t.Run("in an even set", func(t *testing.T) {
-		story(t, 4, func(s *stage) {
+		storyAtVersion5(t, 4, func(s *stage) {
 			known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", lead(s, 4), 5*time.Minute, 5*time.Hour) })
 		})
 	})
 }
 
 func TestTheLeadersOwnMemberAloneStopsNoLeap(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtVersion5(t, 3, func(s *stage) {
 		s.startAllAhead(2 * time.Hour)
 		s.runFor(2 * time.Second)
 		s.membersReach, s.ownerAlone = []int{s.leader()}, true
@@ -228,7 +228,7 @@ func TestTheLeadersOwnMemberAloneStopsNoLeap(t *testing.T) {
 
 func TestClocksThatWereMinutesSlowAreBelievedOnceTheyAreSet(t *testing.T) {
 	t.Run("they were behind the ledger", func(t *testing.T) {
-		story(t, 3, func(s *stage) {
+		storyOfBothDatings(t, 3, func(s *stage) {
 			s.save(1)
 			s.startAllAhead(-4 * time.Minute)
 			s.runFor(40 * time.Second)
@@ -238,7 +238,7 @@ func TestClocksThatWereMinutesSlowAreBelievedOnceTheyAreSet(t *testing.T) {
 		})
 	})
 	t.Run("the members agree", func(t *testing.T) {
-		story(t, 3, func(s *stage) {
+		storyOfBothDatings(t, 3, func(s *stage) {
 			s.membersTellTime, s.membersSkew = true, 4*time.Minute
 			s.setClocks(4 * time.Minute)
 			s.runFor(2 * time.Second)
@@ -248,7 +248,7 @@ func TestClocksThatWereMinutesSlowAreBelievedOnceTheyAreSet(t *testing.T) {
 }
 
 func TestAStepBackOpensNoStepAhead(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.save(1)
 		for _, skew := range []time.Duration{-time.Minute, 4 * time.Minute, 0} {
 			s.setClocks(skew)
@@ -272,14 +272,14 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 		return time.Duration(epoch.Add(s.now+2*time.Minute)-s.node(s.leader()).state.Time()) * ms
 	}
 	t.Run("in an even set", func(t *testing.T) {
-		story(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
+		storyAtVersion5(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
 	})
 	for name, tell := range map[string]func(*stage){
 		"every node":      func(s *stage) { s.membersTellTime = true },
 		"their own nodes": func(s *stage) { s.ownerAlone, s.membersReach = true, []int{1, 2, 3} },
 	} {
 		t.Run("in an odd set, with members at "+name, func(t *testing.T) {
-			story(t, 5, func(s *stage) {
+			storyAtVersion5(t, 5, func(s *stage) {
 				tell(s)
 				s.membersSkew = 2 * time.Minute
 				known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
@@ -288,7 +288,7 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 	}
 	// To the voters this looks the same as two fast clocks, which are a minority too.
 	t.Run("in an odd set, without members", func(t *testing.T) {
-		story(t, 5, func(s *stage) {
+		storyAtVersion5(t, 5, func(s *stage) {
 			known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
 		})
 	})
@@ -301,7 +301,7 @@ func TestAMinoritysFastVotersAndClientsMoveNoLedgerTime(t *testing.T) {
 		"half of the members are fast":            {"bank1": rightBesideFast, "bank2": 0, "bank3": 0, "bank4": 0, "bank5": rightBesideFast, "shipper1": rightBesideFast},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 5, func(s *stage) {
+			storyOfBothDatings(t, 5, func(s *stage) {
 				s.free, s.membersTellTime, s.membersSkew, s.memberLeads = true, true, 5*time.Hour, leads
 				s.restartAhead(2, 3)
 				s.runFor(2 * time.Second)
@@ -319,7 +319,7 @@ const rightBesideFast = entry.Time(-5 * time.Hour / ms)
 
 // Of two members, the later clock is their median.
 func TestOneFastVoterAndTwoFastMembersMoveNoLedgerTime(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.free, s.membersTellTime, s.membersSkew = true, true, 5*time.Hour
 		s.memberLeads = map[string]entry.Time{"bank1": rightBesideFast, "shipper1": 0, "shipper2": 0}
 		s.restartAhead(2)
@@ -332,7 +332,7 @@ func TestOneFastVoterAndTwoFastMembersMoveNoLedgerTime(t *testing.T) {
 }
 
 func TestOneMembersFastVoterAndClientMoveNoLedgerTime(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyOfBothDatings(t, 3, func(s *stage) {
 		s.free, s.membersTellTime, s.membersSkew = true, true, 5*time.Hour
 		s.memberLeads = map[string]entry.Time{"bank1": rightBesideFast, "bank2": 0}
 		s.restartAhead(2)

@@ -245,7 +245,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// The first real date of a ledger counts as a leap.
 	{"first-date-leaps", []edit{
-		inCore("dating.go", "d.log.Time() >= undatedBefore", "d.log.Term() > 0"),
+		inCore("dating_version5.go", "d.log.Time() >= undatedBefore", "d.log.Term() > 0"),
 	}},
 	// Only a failed relay's present neighbours are sent its entries again.
 	{"resend-by-region", []edit{

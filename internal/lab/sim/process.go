@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/memberclock"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
@@ -69,7 +70,8 @@ var threeThatAgree = map[string]entry.Time{"bank1": 0, "bank2": 0, "bank3": 0}
 func (w *world) clockOf(p *process) replica.Now {
 	now := replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
 	if len(w.gateways) > 0 {
-		now.Members, now.MemberLeads = w.heardFromGateways(p)
+		now.Told = w.toldByGateways(p)
+		now.Members, now.MemberLeads = memberclock.Weigh(now.Told, w.ownerOf(p.name))
 		now.OwnerAlone = len(now.MemberLeads) == 1
 	} else if w.membersTellTime || slices.Contains(w.membersReach, p.id+1) {
 		now.Members, now.OwnerAlone = epoch.Add(w.now+w.membersSkew), w.ownerAlone
@@ -78,6 +80,7 @@ func (w *world) clockOf(p *process) replica.Now {
 		} else if w.memberLeads == nil {
 			now.MemberLeads = threeThatAgree
 		}
+		now.ToldBase, now.Told = now.Members, now.MemberLeads
 	}
 	return now
 }

@@ -20,7 +20,7 @@ func storyAtBothVersions(t *testing.T, founders int, script func(s *stage), chan
 	t.Run("newest version", func(t *testing.T) { perform(t, founders, ledByN1(script), changes...) })
 }
 
-func stayAtVersion3(w *world) { w.consortium = founding{w.weather.plan[0].size(), true}.consortium() }
+func stayAtVersion3(w *world) { w.consortium = founding{w.weather.plan[0].size(), 3}.consortium() }
 
 func TestSeedsAtVersion3(t *testing.T) {
 	effort.Long(t)

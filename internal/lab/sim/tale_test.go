@@ -72,7 +72,10 @@ func (t *tale) note(u *state.Unit) {
 	}
 }
 
-func (t *tale) date() entry.Time { return max(t.state.Time(), epoch.Add(t.now)) }
+func (t *tale) date() entry.Time {
+	earliest, latest := t.state.Clocks().Dates(t.state.Time())
+	return min(max(earliest, epoch.Add(t.now)), latest)
+}
 
 // write adds a write that no other log has.
 func (t *tale) write() *tale { return t.writeAt(t.date()) }

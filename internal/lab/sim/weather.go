@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"sync"
@@ -33,11 +34,13 @@ var plans = [][]set{
 
 // weather is drawn anew for each seed, so that runs differ in kind and not only in detail.
 type weather struct {
-	plan     []set
-	machines int
-	version3 bool          // the ledger begins with that version of the rules
-	length   time.Duration // of the faults
-	limits   replica.Limits
+	plan        []set
+	machines    int
+	wrongClocks bool          // any clock may be set to any time
+	version3    bool          // the ledger begins with that version of the rules
+	version5    bool          // or with that one, which keeps the voters' clocks out of the log
+	length      time.Duration // of the faults
+	limits      replica.Limits
 
 	// The longest that a message or a sync usually takes, and how often they take far longer.
 	delay, syncDelay time.Duration
@@ -80,6 +83,7 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 	if seed/uint64(len(plans))%3 == 0 {
 		w.limits.SurgeRate = 2000 // so that surges come and go with a few writes
 	}
+	w.wrongClocks = seed/uint64(len(plans))%5 < 2
 	w.limits.ShowWork = 11 // so that a few writes leave ahead of their root entry
 	for _, m := range []moment{voted, elected, confirmed, transition, handover} {
 		w.aim[m] = oneOf(r, 0, 0, 0.15, 0.6)
@@ -96,7 +100,17 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 // founding is what sets one consortium apart from another.
 type founding struct {
 	founders int
-	version3 bool // its ledger begins before proved elections
+	version  int // of apply, or 0 for the newest
+}
+
+func (w *weather) founding() founding {
+	f := founding{founders: w.plan[0].size()}
+	if w.version3 {
+		f.version = 3
+	} else if w.version5 {
+		f.version = 5
+	}
+	return f
 }
 
 var consortia sync.Map
@@ -111,9 +125,7 @@ func (f founding) consortium() *governancetest.Consortium {
 		owners = maxMachines
 	}
 	c := governancetest.NewWith(1, owners, f.founders, func(charter *governance.Charter) {
-		if f.version3 {
-			charter.ApplyVersion = 3
-		}
+		charter.ApplyVersion = cmp.Or(f.version, charter.ApplyVersion)
 	})
 	for id := f.founders; id < owners; id++ {
 		c.NewNode(nameOf(id), c.Members[id].Name)

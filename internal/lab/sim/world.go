@@ -69,6 +69,7 @@ func (w *world) play(demand func(*world), changes ...func(*world)) Result {
 		w.found()
 		w.startClients()
 		w.startFaults()
+		w.startWrongClocks()
 		w.runFor(w.weather.length)
 		demand(w)
 	})
@@ -105,6 +106,7 @@ type world struct {
 	network
 	clients
 	checker
+	clockRecord
 	gaps
 
 	now             time.Duration
@@ -128,7 +130,7 @@ type world struct {
 
 func newWorld(weather weather, random *rand.Rand, trace io.Writer) *world {
 	return &world{
-		weather: weather, random: random, trace: trace, consortium: founding{weather.plan[0].size(), weather.version3}.consortium(),
+		weather: weather, random: random, trace: trace, consortium: weather.founding().consortium(),
 		all: 1<<weather.machines - 1, counts: map[string]int{}, fingerprint: crc64.New(crc64.MakeTable(crc64.ISO)),
 	}
 }

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -17,14 +19,15 @@ import (
 
 // An audit of packs may cover a period. It then begins at a snapshot that lies beside them, and ends at a waypoint.
 
-// positionAt returns the first position that is dated at or after a time, or the size. Ledger time never goes back.
-func (e *Export) positionAt(time entry.Time) (uint64, error) {
+// positionAt returns the first position that is dated at or after a time, or the size. While ledger time is held, writes are
+// dated ahead of the root entries between them, and the result may be late. By root entries alone it is never early.
+func (e *Export) positionAt(time entry.Time, rootsAlone bool) (uint64, error) {
 	return search(e.packs.first, e.Size(), func(position uint64) (bool, error) {
 		for ; ; position++ { // The last entry is a root entry, which has a time.
 			entries, err := e.Entries(position, position+1)
 			if err != nil {
 				return false, err
-			} else if header, _, err := entry.ParseHeader(entries[0]); err == nil {
+			} else if header, _, err := entry.ParseHeader(entries[0]); err == nil && !rootsAlone {
 				return header.Time >= time, nil
 			} else if root, err := entry.ParseRoot(entries[0]); err == nil {
 				return root.Time >= time, nil
@@ -50,7 +53,7 @@ func (e *Export) auditUntil(ctx context.Context, genesis *governance.Genesis, op
 
 // until returns the part of the packs that ends at a waypoint soon after a time. Only a later entry shows that none of the period is missing.
 func (e *Export) until(time entry.Time) (*Export, error) {
-	least, err := e.positionAt(time + 1)
+	least, err := e.positionAt(time+1, true)
 	if err == nil && least == e.Size() {
 		return nil, noVerdict(fmt.Errorf("the packs have no certified entry from after %v, so the period may go on past position %d, where they end: "+
 			"get the later packs, or leave out --until to audit as far as they go", time, least-1))
@@ -71,7 +74,7 @@ func (e *Export) until(time entry.Time) (*Export, error) {
 
 // importSnapshot builds the state from the last sound snapshot before a time. If there is no snapshot, it builds none.
 func (r *replay) importSnapshot(ctx context.Context, into state.Config, options Options) (failed error) {
-	position, err := r.positionAt(options.Since)
+	position, err := r.positionAt(options.Since, false)
 	if err != nil {
 		return err
 	} else if position == r.Size() {
@@ -85,12 +88,34 @@ func (r *replay) importSnapshot(ctx context.Context, into state.Config, options 
 	for _, s := range slices.DeleteFunc(stored, func(s snapshot.Stored) bool { return s.Size > position }) {
 		err := r.download(ctx, s, into, options.SnapshotProgress)
 		if err == nil {
+			err = checkPrecedes(into, options.Since)
+		}
+		if errors.Is(err, errWithinPeriod) {
+			r.report.Since.Position = 0
+			continue
+		} else if err == nil {
+			r.report.Since.Position = max(r.report.Since.Position, s.Size)
 			r.report.Since.Snapshot = s.Size
 			return nil
 		}
 		failed = errors.Join(failed, noVerdict(fmt.Errorf("the snapshot %v cannot be used: %s", s, err.Error())))
 	}
 	return failed
+}
+
+var errWithinPeriod = errors.New("an entry before the snapshot may be dated within the period")
+
+// checkPrecedes removes a snapshot's state again, unless all entries before it are dated before a time.
+func checkPrecedes(imported state.Config, since entry.Time) error {
+	machine, err := state.Open(imported)
+	if err != nil {
+		return err
+	}
+	latest := machine.LatestDate()
+	if err := machine.Close(); err != nil || latest < since {
+		return err
+	}
+	return cmp.Or(os.RemoveAll(imported.Dir), errWithinPeriod)
 }
 
 func (r *replay) download(ctx context.Context, s snapshot.Stored, into state.Config, progress Progress) error {

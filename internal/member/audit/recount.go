@@ -94,7 +94,7 @@ func (r *recount) takeRequest(position uint64, unit [][]byte) {
 			if r.isOrphan(w) {
 				r.orphan = position + uint64(i)
 			}
-			at := rules.Context{Ledger: r.ledger, Position: position + uint64(i), Time: header.Time, Member: header.Member, Clock: header.Seal.Clock}
+			at := rules.Context{Ledger: r.ledger, Position: position + uint64(i), Time: header.Time, Member: header.Member}
 			r.settle(governance.Apply(&r.rows, at, r.roster, w))
 		}
 	}

@@ -167,6 +167,12 @@ func (m *remainder) checkEntry(e []byte) error {
 	switch entry.KindOf(e) {
 	case entry.KindRoot:
 		return m.checkRoot(e)
+	case entry.KindClocks:
+		clocks, err := entry.ParseClocks(e)
+		for _, reading := range clocks.Readings { // It may carry out a vote that takes ledger time back.
+			m.last.Time = min(m.last.Time, reading.Clock)
+		}
+		return err
 	case entry.KindTransition:
 		set, err := entry.ParseTransition(e)
 		if err != nil {

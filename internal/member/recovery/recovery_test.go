@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/trade"
 )
 
 func TestAnOrderNeedsTheRulesAndTheOwnersOfAMajority(t *testing.T) {
@@ -294,4 +295,17 @@ func FuzzPlan(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// A verifier calls void whatever is dated after an order, so the order must not be earlier than a write that it keeps.
+func TestAnOrderIsDatedAfterTheWritesOfAHold(t *testing.T) {
+	s, fast := newScene(t), now.Add(time.Hour)
+	s.append(s.ReadClocks(1, s.ledger.Size(), true, fast, fast, fast).Entry())
+	s.time = fast
+	s.write("bank1", trade.AppendRecord("key", "ref", nil, false))
+	s.time = now
+	s.seal()
+	if plan, _ := s.plan(s.inputs(newVoters)); plan.Base.Size != s.ledger.Size() || plan.Time < fast {
+		t.Fatalf("the plan keeps %d entries of %d, and is dated %v", plan.Base.Size, s.ledger.Size(), plan.Time)
+	}
 }

@@ -13,13 +13,15 @@ type clock struct {
 	reading     Now // its wall clock is the steady one
 	wall        steadyWall
 	check       crossCheck
-	ledgerTime  func() entry.Time
+	log         Log
+	pace        entry.Time // the offset at which ledger time would be if it had only kept pace with the monotonic clock
 	now         time.Duration
 	longestStep time.Duration
 	pausedAt    time.Duration // when the last longer step ended
 	lateAt      time.Duration // when it last ran over a heartbeat later than it had asked to
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
+	// Under version 5.
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
 	lastAgreed              entry.Time // and the one that this node judged dates by at its last commit
 	startedBy               entry.Time // and that of the date of its log, until it first signs; see committed
@@ -35,10 +37,13 @@ func (k *clock) advance(reading Now) {
 			k.lateAt = k.now
 		}
 		k.reading = reading
-		ledger, members := k.offsetOf(k.ledgerTime()), k.offsetOf(reading.Members)
-		k.check.steady = max(k.check.steady, ledger)
-		own := k.wall.read(k.offsetOf(reading.Wall), witnesses{ledger, k.check.steady, members}, reading.Elapsed)
-		k.reading.Wall = k.check.read(own, members, reading.Members != 0).Add(reading.Elapsed)
+		ledger, members := k.offsetOf(k.log.Time()), k.offsetOf(reading.Members)
+		k.pace = max(k.pace, ledger)
+		own := k.wall.read(k.offsetOf(reading.Wall), witnesses{ledger, k.pace, members}, reading.Elapsed)
+		if !k.log.Clocks().InLog() {
+			own = k.check.read(own, k.pace, members, reading.Members != 0)
+		}
+		k.reading.Wall = min(max(k.timeOf(own), 0), entry.MaxClock-1)
 	}
 }
 
@@ -63,13 +68,8 @@ func (k *clock) waited(m *Message) time.Duration {
 // offsetOf relates a wall clock to this node's monotonic one, so that one reading serves from then on.
 func (k *clock) offsetOf(wall entry.Time) entry.Time { return wall.Add(-k.reading.Elapsed) }
 
-// highestTerm is the last term that a node enters on another's word: the number of milliseconds since 1970. So terms rise
-// by at most 1,000 a second, and no dishonest node can use them up. No honest term comes near, whatever the clocks say.
-// A node that passed the others' ceiling would be ignored for good, so their clocks count only as far as a majority's do.
-// The date of the log does not count, since a leader can make that differ between nodes.
-func (k *clock) highestTerm() uint64 {
-	return uint64(max(k.reading.Wall, k.earlyMedian.Add(k.reading.Elapsed), 1<<32))
-}
+// timeOf is the reverse of offsetOf.
+func (k *clock) timeOf(offset entry.Time) entry.Time { return offset.Add(k.reading.Elapsed) }
 
 func (c *Core) jitter(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit) + 1))

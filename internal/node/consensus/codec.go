@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -55,6 +56,13 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	case KindEnlistment:
 		b = append(b, m.Signature[:]...)
+	case KindReading:
+		b = m.Reading.Append(b)
+	case KindMemberClocks:
+		b = entry.AppendUint(b, uint64(len(m.MemberClocks)))
+		for _, c := range m.MemberClocks {
+			b = entry.AppendTime(entry.AppendBytes(b, c.Member), min(max(c.Clock, 0), entry.MaxClock-1))
+		}
 	case KindDisown:
 		b = m.Mark.Append(b)
 	case KindPrefix:
@@ -184,6 +192,12 @@ func Decode(b []byte) (*Message, error) {
 		}
 	case KindEnlistment:
 		m.Signature = r.Signature()
+	case KindReading:
+		m.Reading = r.Reading()
+	case KindMemberClocks:
+		for range r.Count(governance.MaxMembers) {
+			m.MemberClocks = append(m.MemberClocks, MemberClock{strings.Clone(r.Name()), entry.Time(r.Below(uint64(entry.MaxClock)))})
+		}
 	case KindDisown:
 		m.Mark = r.Mark()
 	case KindPrefix:
@@ -209,7 +223,7 @@ func Decode(b []byte) (*Message, error) {
 		if m.Kind == KindPing && m.Traits.has(Named) {
 			m.Heard, m.OwnerClock = readNamesUpTo(&r, governance.MaxMembers), r.Time()
 		}
-	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot, KindOust:
+	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot, KindOust, KindAskReading:
 	default:
 		r.Failf("%v", m.Kind)
 	}

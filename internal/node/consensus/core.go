@@ -30,9 +30,10 @@ type Core struct {
 	random *rand.Rand
 	clock  clock
 
-	term     uint64
-	votedFor string
-	role     Role
+	term       uint64
+	votedFor   string
+	agreedTerm uint64 // the highest that a majority has told, if that is past freeTerms
+	role       Role
 	// At most one of these is set, and only for the present term.
 	leading   *leadership
 	following *following
@@ -61,8 +62,11 @@ type Core struct {
 	reach     time.Duration // see measureReach
 	span      time.Duration // the round trip to the farthest voter; 0 while one has never answered
 
-	surge surge
-	dater dater
+	surge    surge
+	dater    dater
+	keeper   timekeeper
+	knewTime bool
+	members  memberClocks
 
 	catchUp      catchUp
 	forage       forage
@@ -119,9 +123,11 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 		commit: found.Commit, certificate: found.Certificate, committedRoster: found.Roster,
 		near: map[string][]string{},
 	}
-	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
+	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, log: log}
 	c.peers = peers{own: c.name, clock: &c.clock, timing: c.timing, links: map[string]*link{}}
 	c.dater = dater{log: log, clock: &c.clock, peers: &c.peers, timing: c.timing, eventf: c.eventf}
+	c.members = memberClocks{clock: &c.clock, reports: map[string]report{}}
+	c.keeper = timekeeper{log: log, clock: &c.clock, peers: &c.peers, members: &c.members, timing: c.timing}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset, base: offset}
 	c.clock.startedBy = c.clock.offsetOf(log.Time())
@@ -147,10 +153,10 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 func (c *Core) Step(now Now, from string, m *Message) {
 	c.clock.advance(now)
 	c.peers.link(from).up = true
-	if m.Term > max(c.term, c.clock.highestTerm()) {
+	if !c.takesTerm(from, m) {
 		if m.Kind == KindPing || m.Kind == KindPong { // the others' clocks may show that its own is slow
 			c.peers.heardClock(from, m)
-			c.dater.compareClocks(c.leading != nil)
+			c.compareClocks()
 		}
 		return
 	}
@@ -186,6 +192,9 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	case KindPing:
 		c.near[from] = m.Near
 		c.onPing(from, m)
+	case KindMemberClocks:
+		c.members.heard(from, m.MemberClocks)
+		c.compareClocks()
 	case KindPong:
 		c.onPong(from, m)
 	default:
@@ -220,6 +229,10 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		if c.leading != nil && c.leading.byName[from] != nil {
 			c.leading.byName[from].enlistment = &m.Signature
 		}
+	case KindAskReading:
+		c.onAskReading(from)
+	case KindReading:
+		c.onReading(from, m)
 	case KindOust:
 		c.onOust()
 	case KindInvite:

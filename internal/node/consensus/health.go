@@ -28,7 +28,7 @@ func (c *Core) Health(patience time.Duration) Health {
 		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, CutShort: c.config.Lost != Extent{},
 		Congested: c.log.Congested() && !c.log.Overfull(),
 		ReadWait:  max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
-		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), ByMark: c.config.ByMark, Clock: c.dater.clockHealth(c.leading == nil && c.leader() != ""),
+		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), ByMark: c.config.ByMark, Clock: c.clockHealth(),
 	}
 	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {
 		h.SyncWait = c.disk.syncTook

@@ -40,6 +40,7 @@ type leadership struct {
 	commits     []commitSample // at the latest heartbeats, the oldest first
 	asks        []ask
 
+	gathering  gathering
 	electors   *ballots
 	passing    *passing
 	memory     placement.Memory
@@ -57,12 +58,13 @@ func (c *Core) becomeLeader(proof *entry.Election) {
 	c.role, c.election.ballots, c.standing.hadLeader = Leader, nil, true
 	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), electors: electors, relievedAt: c.clock.now}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
+	c.keeper.wanted = 0
 	c.reads.askAgain()
 	c.trackFollowers()
 	if last := c.leading.byName[c.election.lastLeader]; last != nil {
 		last.failedAt = c.clock.now // what cost it the lead would make it a poor relay
 	}
-	c.dater.compareClocks(c.leading != nil)
+	c.compareClocks()
 	c.appendRoot(proof) // adopts the unsigned tail
 }
 
@@ -77,7 +79,7 @@ func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
-	if c.tail.bytes() > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.dater.leap.wait > 0 || c.dater.awaitsMembers() {
+	if c.tail.bytes() > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.dating().holdsWrites() {
 		return ErrBusy
 	}
 	return nil
@@ -86,9 +88,9 @@ func (c *Core) Takes() error {
 // unsyncedFull tells whether the log is as far past this node's own sync as it may be.
 func (c *Core) unsyncedFull() bool { return c.tail.appended-c.disk.bytes > 4*c.limits.UncommittedBytes }
 
-// Date is the ledger time for the requests of a batch, which one call of Takes has let in. Time sets its clock.
+// Date is the date for the requests of a batch, which one call of Takes has let in. Time sets its clock.
 // The owner appends them to the log itself, and reports each unit to Appended.
-func (c *Core) Date() entry.Time { return c.dater.ledgerTime() }
+func (c *Core) Date() entry.Time { return c.dating().date() }
 
 // lead is the leader's part of Ready.
 func (c *Core) lead() {
@@ -103,6 +105,7 @@ func (c *Core) lead() {
 	}
 	c.finishTransition()
 	c.trackFollowers()
+	c.keepTime()
 	c.seal()
 	c.serveReads()
 	l.replicate(c.head())
@@ -127,7 +130,7 @@ func (c *Core) heartbeat() {
 	}
 	c.hurryLaggards()
 	c.chooseSpares()
-	c.dater.compareClocks(c.leading != nil)
+	c.compareClocks()
 	c.beginTransition()
 	if c.reconsiderLead(); c.leading != nil {
 		l.beat(Stalled.when(c.stalled()) | Overdue.when(c.commitWait() > c.reach+c.timing.suddenDelay()) | Excused.when(l.excused))

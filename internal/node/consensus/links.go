@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // LinkUp reports a new connection to a peer. Messages on the last one may have been lost.
@@ -44,6 +45,9 @@ func (c *Core) ping() {
 	if traits, heard := c.dater.membersTraits(), len(c.clock.reading.MemberLeads); traits != c.dater.toldMembers || heard != c.dater.toldHeard {
 		c.pingAt, c.dater.toldMembers, c.dater.toldHeard = c.clock.now, traits, heard
 	}
+	if told := len(c.clock.reading.Told); told != c.members.told && roster.Has(governance.VotersClocks) {
+		c.pingAt, c.members.told = c.clock.now, told
+	}
 	if !c.clock.due(c.pingAt) {
 		c.timeLeader()
 		return
@@ -56,6 +60,7 @@ func (c *Core) ping() {
 	}
 	for _, node := range roster.Directory().Nodes {
 		if l := c.peers.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isOrWillBeVoter(roster, node.Name)) {
+			c.tellMemberClocks(node.Name)
 			c.sendPing(node.Name, c.config.Nonce)
 		}
 	}
@@ -70,7 +75,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts) | c.dater.membersTraits()
 	ping := &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
-		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dater.medianToTell(), Starting: c.starting(),
+		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dating().medianToTell(), Starting: c.starting(),
 	}
 	if ping.Members != 0 && l.release.Supports >= namedSince {
 		c.dater.nameMembers(ping)
@@ -89,7 +94,7 @@ func (c *Core) onPong(from string, m *Message) {
 	c.considerForaging(from, m)
 	c.peers.heardClock(from, m)
 	c.peers.noteDelay(from, sample)
-	c.dater.compareClocks(c.leading != nil)
+	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
 	if sample -= c.clock.waited(m); sample < 0 || sample > c.timing.ElectionTimeout || m.Nonce == (entry.Nonce{}) {
@@ -133,7 +138,7 @@ func (c *Core) onPing(from string, m *Message) {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
 	}
 	c.peers.link(from).median, c.peers.link(from).medianAt = entry.Time(m.Size), c.clock.now
-	c.dater.compareClocks(c.leading != nil)
+	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}

@@ -19,7 +19,8 @@ type Log interface {
 	// These describe the tip. Term is that of the last root entry.
 	Size() uint64
 	Term() uint64
-	Time() entry.Time
+	Time() entry.Time // ledger time
+	Clocks() *governance.Clocks
 	Root() merkle.Hash
 	Roster() *governance.Roster
 	// AwaitsElection tells whether proved elections have been voted for, and no election has put them to work yet.

@@ -9,130 +9,86 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
-// A member need reach only its own node, so the nodes pass on what they hear of the members' clocks. Those clocks are weighed
-// in two ways. To hold ledger time back, the later of two counts. To shorten the wait after an outage, the earlier does.
+// The members' clocks never move a date. They only say how far ledger time may follow a jump of the voters' clocks.
+// A member need reach only its own node, so each node passes on what it has been told. That is hearsay, so of two
+// reports the earlier counts, and a false one can only make a lapse wait.
 
-const (
-	// membersKeptFor is how long another node's word of the members' time counts. It outlasts that node's restart.
-	membersKeptFor = 10 * time.Minute
-	// sameTimeWithin allows for the time that the members' readings take to reach a node.
-	sameTimeWithin = time.Second
-	// namedSince is the version of apply that a peer must support to decode a ping that is Named.
-	namedSince = 5
-)
+// membersKeptFor is how long another node's word of the members' clocks counts. It outlasts that node's restart.
+const membersKeptFor = 10 * time.Minute
 
-// membersTraits says in a ping whose time this node passes on. It is 0 if the node has none.
-func (d *dater) membersTraits() Traits {
-	now := &d.clock.reading
-	if now.Members == 0 {
-		return 0
-	}
-	lead, spoke := now.MemberLeads[d.owner]
-	return Said | OfSeveral.when(!now.OwnerAlone) | OwnerAgrees.when(spoke && lead.Add(sameTimeWithin) >= 0)
+// MemberClock is what a member's client has said of the time.
+type MemberClock struct {
+	Member string
+	Clock  entry.Time
 }
 
-// nameMembers adds to a ping what its receiver needs to count each member once.
-func (d *dater) nameMembers(ping *Message) {
-	now := &d.clock.reading
-	heard := slices.Sorted(maps.Keys(now.MemberLeads)) // some may have just left
-	ping.Traits, ping.Heard = ping.Traits|Named, heard[:min(len(heard), governance.MaxMembers)]
-	if lead, spoke := now.MemberLeads[d.owner]; spoke {
-		ping.OwnerClock = now.Members + lead
-	}
+// memberClocks is what all nodes have been told.
+type memberClocks struct {
+	clock   *clock
+	reports map[string]report // by node
+	told    int               // how many members this node's last report named
 }
 
-func (d *dater) heardMembers(from string, m *Message) {
-	if l := d.peers.link(from); m.Members != 0 {
-		l.membersOffset, l.membersUntil, l.membersTraits = d.clock.offsetOf(m.Members), d.clock.reading.Elapsed+membersKeptFor, m.Traits
-		l.membersNamed, l.ownerOffset = m.Heard, d.clock.offsetOf(m.OwnerClock)
-		d.weighMembers()
-	}
+// report has offsets in place of clocks.
+type report struct {
+	offsets []MemberClock
+	until   time.Duration // a reading of Now.Elapsed
 }
 
-// weighMembers finds the members' time as all nodes have heard it. Each member's nodes have one word. One member's word alone
-// does not count, or it could hold ledger time back after an outage. But a set that bears no dishonest voter believes one
-// which says that it has heard two members.
-func (d *dater) weighMembers() {
-	k, roster := d.clock, d.log.Roster()
-	byOwner, byMember := map[string]entry.Time{}, map[string]entry.Time{}
-	ofSeveral, trusting := k.reading.Members != 0 && !k.reading.OwnerAlone, !slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
-	for _, node := range roster.Directory().Nodes {
-		if node.Name == d.peers.own {
-			d.owner = node.Owner
-		} else if l := d.peers.links[node.Name]; l != nil && node.Role != governance.Retired && k.reading.Elapsed < l.membersUntil {
-			byOwner[node.Owner] = l.membersOffset
-			ofSeveral = ofSeveral || trusting && l.membersTraits.has(OfSeveral) && isVoter(roster, node.Name)
-			if l.membersTraits.has(OwnerAgrees) {
-				byMember[node.Owner] = l.membersOffset
+// own returns the clocks that members have told this node.
+func (m *memberClocks) own() (clocks []MemberClock) {
+	for _, member := range slices.Sorted(maps.Keys(m.clock.reading.Told)) {
+		clocks = append(clocks, MemberClock{member, m.clock.reading.ToldBase + m.clock.reading.Told[member]})
+	}
+	return clocks[:min(len(clocks), governance.MaxMembers)]
+}
+
+func (m *memberClocks) heard(from string, clocks []MemberClock) {
+	r := report{until: m.clock.reading.Elapsed + membersKeptFor}
+	for _, c := range clocks {
+		r.offsets = append(r.offsets, MemberClock{c.Member, m.clock.offsetOf(c.Clock)})
+	}
+	m.reports[from] = r
+}
+
+func (m *memberClocks) offsets() map[string]entry.Time {
+	offsets := map[string]entry.Time{}
+	for member, lead := range m.clock.reading.Told {
+		offsets[member] = m.clock.offsetOf(m.clock.reading.ToldBase + lead)
+	}
+	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return r.until <= m.clock.reading.Elapsed })
+	for _, r := range m.reports {
+		for _, c := range r.offsets {
+			if earlier, has := offsets[c.Member]; !has || c.Clock < earlier {
+				offsets[c.Member] = c.Clock
 			}
 		}
 	}
-	if k.reading.Members != 0 {
-		byOwner[d.owner] = k.offsetOf(k.reading.Members)
-		for member, lead := range k.reading.MemberLeads {
-			byMember[member] = byOwner[d.owner] + lead
-		}
-	}
-	d.memberOffsets = slices.Sorted(maps.Values(byMember))
-	if d.membersHeard = ofSeveral || len(byOwner) >= 2; d.membersHeard {
-		d.members = slices.Sorted(maps.Values(byOwner))[len(byOwner)/2]
-		if most, known := d.notPassedByMost(); known && between(most, d.members) > clockSlack {
-			d.members = most
-		}
-	}
+	return offsets
 }
 
-// notPassedByMost returns the earliest offset that most of the connected members have not passed, among them the owners of a majority
-// of the voters. It caps the median of the nodes' reports, in which a member counts once for every node that it reaches.
-func (d *dater) notPassedByMost() (offset entry.Time, known bool) {
-	roster := d.log.Roster()
-	clocks, connected := d.ownClocks()
-	for i, offset := range slices.Sorted(maps.Values(clocks)) {
-		ownerIsAmong := func(name string) bool {
-			node, _ := roster.Directory().Node(name)
-			clock, told := clocks[node.Owner]
-			return told && clock <= offset
-		}
-		if i >= max(1, connected/2) && quorum(roster, ownerIsAmong) {
-			return offset, true
-		}
+// bearOut returns the latest offset that some member has reached, and the latest that at most one has not.
+func (m *memberClocks) bearOut() (latest, unopposed entry.Time) {
+	offsets := slices.Sorted(maps.Values(m.offsets()))
+	switch len(offsets) {
+	case 0:
+		return 0, entry.MaxClock
+	case 1:
+		return offsets[0], entry.MaxClock
 	}
-	return 0, false
+	return offsets[len(offsets)-1], offsets[1]
 }
 
-// ownClocks returns the latest offset that each member has told this node or a node of its own, and the number of members
-// that any node has heard. A node that makes members up only raises that number, which holds no time back.
-func (d *dater) ownClocks() (clocks map[string]entry.Time, connected int) {
-	k, named := d.clock, map[string]bool{}
-	clocks = map[string]entry.Time{}
-	for member, lead := range k.reading.MemberLeads {
-		clocks[member], named[member] = k.offsetOf(k.reading.Members)+lead, true
-	}
-	for _, node := range d.log.Roster().Directory().Nodes {
-		l := d.peers.links[node.Name]
-		switch {
-		case l == nil || node.Role == governance.Retired:
-			continue
-		case 0 < l.release.Supports && l.release.Supports < namedSince: // Any number of members may be connected there.
-			return nil, 0
-		case k.reading.Elapsed >= l.membersUntil:
-			continue
-		}
-		for _, member := range l.membersNamed {
-			if named[member] = true; member == node.Owner {
-				clocks[member] = max(clocks[member], l.ownerOffset)
-			}
-		}
-	}
-	return clocks, len(named)
+// behind returns the members whose clocks have not reached an offset.
+func (m *memberClocks) behind(offset entry.Time) []string {
+	offsets := m.offsets()
+	maps.DeleteFunc(offsets, func(_ string, own entry.Time) bool { return own >= offset })
+	return slices.Sorted(maps.Keys(offsets))
 }
 
-// reachedByMembers returns the latest offset that most of the members who have told the time have reached, or 0. They must be at
-// least two. Each counts once, by its own clock, however many nodes it has spoken to.
-func (d *dater) reachedByMembers() entry.Time {
-	heard := len(d.memberOffsets)
-	if needed := max(2, heard/2+1); needed <= heard {
-		return d.memberOffsets[heard-needed]
+// tellMemberClocks goes with each round of pings.
+func (c *Core) tellMemberClocks(to string) {
+	if len(c.clock.reading.Told) > 0 && c.log.Roster().Has(governance.VotersClocks) && c.peers.link(to).readsClocks() {
+		c.send(to, &Message{Kind: KindMemberClocks, MemberClocks: c.members.own()})
 	}
-	return 0
 }

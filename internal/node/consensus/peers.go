@@ -24,6 +24,7 @@ type link struct {
 	shakyUntil time.Duration // after it has closed
 	release    governance.Release
 	greetedAt  time.Duration
+	term       uint64 // of its last message
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples       [8]time.Duration
@@ -146,7 +147,7 @@ func (p *peers) muchNearer(name, than string) bool {
 
 func (p *peers) heardClock(name string, m *Message) {
 	l := p.link(name)
-	l.clockKnown, l.clockOffset, l.clockAt = true, p.clock.offsetOf(m.Clock.Add(p.clock.waited(m))), p.clock.now
+	l.clockKnown, l.clockOffset, l.clockAt = true, p.clock.offsetOf(min(m.Clock, entry.MaxClock).Add(p.clock.waited(m))), p.clock.now
 }
 
 // knowsClock leaves out a node that is gone or silent: its clock may have been set since.
@@ -158,14 +159,20 @@ func (p *peers) knowsClock(name string) bool {
 	return l.clockKnown && l.up && p.clock.since(l.clockAt) < 2*p.timing.Ping
 }
 
+// offsetOf returns the offset of a node's clock, if that is known.
+func (p *peers) offsetOf(name string) (entry.Time, bool) {
+	if name == p.own {
+		return p.clock.offsetOf(p.clock.reading.Wall), true
+	}
+	return p.link(name).clockOffset, p.knowsClock(name)
+}
+
 // knownOffsets returns the clocks that are known of a set's voters, the earliest first.
 func (p *peers) knownOffsets(set *entry.NodeSet) []entry.Time {
 	offsets := make([]entry.Time, 0, len(set.Voters))
 	for _, voter := range set.Voters {
-		if voter.Name == p.own {
-			offsets = append(offsets, p.clock.offsetOf(p.clock.reading.Wall))
-		} else if p.knowsClock(voter.Name) {
-			offsets = append(offsets, p.link(voter.Name).clockOffset)
+		if offset, known := p.offsetOf(voter.Name); known {
+			offsets = append(offsets, offset)
 		}
 	}
 	slices.Sort(offsets)

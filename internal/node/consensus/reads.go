@@ -87,7 +87,7 @@ func (c *Core) onAskRead(from string, m *Message) {
 	if l == nil {
 		return
 	}
-	if m.Deadline != 0 && c.dater.isDue(m.Deadline) {
+	if m.Deadline != 0 && c.dating().isDue(m.Deadline) {
 		c.AskRoot()
 	}
 	if p := l.byName[from]; p != nil {

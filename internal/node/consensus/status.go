@@ -31,6 +31,7 @@ type Status struct {
 	Passing     bool   // it leads, but takes no writes while it hands the lead on
 	Impaired    bool   // its links have just cost it the lead, or its storage hangs, so clients do better at another node
 	Confirmed   bool   // until it is, it must answer no read
+	KnowsTime   bool   // until it does, it must give clients no time to sign by
 	Retired     bool   // it no longer votes or signs
 	Size        uint64
 	Commit      uint64
@@ -53,7 +54,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
-		Headroom:  c.headroom(),
+		Headroom: c.headroom(), KnowsTime: c.knowsTime(),
 		Campaigns: c.role == Candidate || c.role == PreCandidate,
 		Impaired:  c.leading == nil && (c.record.Impaired(c.clock.now) || c.storageHangs()),
 	}

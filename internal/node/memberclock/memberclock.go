@@ -34,6 +34,7 @@ type Table struct {
 	mu       sync.Mutex
 	byMember map[string]reading
 	median   atomic.Pointer[summary] // nil while too few members have spoken
+	all      atomic.Pointer[summary] // around no median, however few they are
 }
 
 // Note takes a member's clock.
@@ -50,6 +51,7 @@ func (t *Table) Note(member string, clock entry.Time, owner string) {
 	for name, r := range t.byMember {
 		clocks[name] = r.at(now)
 	}
+	t.all.Store(&summary{reading{now, 0}, clocks})
 	if median, leads := Weigh(clocks, owner); leads != nil {
 		t.median.Store(&summary{reading{now, median}, leads})
 	} else {
@@ -77,7 +79,19 @@ func (t *Table) Median(moment time.Time) (median entry.Time, leads map[string]en
 	if t == nil {
 		return 0, nil
 	}
-	if s := t.median.Load(); s != nil && moment.Sub(s.taken) <= keptFor {
+	return t.median.Load().read(moment)
+}
+
+// All is like Median, but around any base, and has even a lone member.
+func (t *Table) All(moment time.Time) (base entry.Time, leads map[string]entry.Time) {
+	if t == nil {
+		return 0, nil
+	}
+	return t.all.Load().read(moment)
+}
+
+func (s *summary) read(moment time.Time) (entry.Time, map[string]entry.Time) {
+	if s != nil && moment.Sub(s.taken) <= keptFor {
 		return s.at(moment), s.leads
 	}
 	return 0, nil

@@ -16,10 +16,10 @@ type outlook struct {
 	outdate context.CancelFunc
 }
 
-// outlookOf names a leader only while this node can get writes to it.
+// outlookOf names a leader only while this node can get writes to it, and can tell the time by which to sign them.
 func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
 	o := protocol.Outlook{Term: standing.Term, Leader: standing.Leader, Directory: standing.Directory}
-	if !standing.Serves || standing.Impaired || o.Leader == s.Name && (!standing.Leads || standing.Passing) {
+	if !standing.Serves || !standing.KnowsTime || standing.Impaired || o.Leader == s.Name && (!standing.Leads || standing.Passing) {
 		o.Leader = ""
 	}
 	// A node that was down at its retirement learns of that from a greeting, and its ledger never gets there.

@@ -177,7 +177,7 @@ func TestFollowerRejectsWhatALeaderMayNotWrite(t *testing.T) {
 	c.reject("not signed", three[0], three[2], three[1])
 	c.reject("does not continue", three[0], three[1], c.forge(request(many[:3]...), c.now+1)[2])
 	c.reject("only the first", c.entries[0])
-	c.reject("unknown kind", []byte{9, 1})
+	c.reject("unknown kind", []byte{99, 1})
 	c.reject("unknown kind", nil)
 	check(t, c.follow(three...))
 

@@ -16,6 +16,11 @@ type Leader interface {
 	CheckVote(after *governance.Roster) error
 	// AskRoot asks for a root entry, which brings the ledger's time up to the leader's.
 	AskRoot()
+	// AskTime asks for a root entry that takes a hold of ledger time past a deadline, for a signer with a clock, which may be 0.
+	// It tells whether the write should be sent again.
+	AskTime(deadline, signed entry.Time) bool
+	// High is like the one of a clock entry, but of this moment. It may be 0.
+	High() entry.Time
 	// Entries returns the ledger up to the request that is being built, or nil if it cannot be read back.
 	Entries() Entries
 }
@@ -26,4 +31,6 @@ type alone entry.Time
 func (a alone) Elapsed() time.Duration           { return time.Duration(a) * time.Millisecond }
 func (alone) CheckVote(*governance.Roster) error { return nil }
 func (alone) AskRoot()                           {}
+func (alone) AskTime(_, _ entry.Time) bool       { return false }
+func (alone) High() entry.Time                   { return 0 }
 func (alone) Entries() Entries                   { return nil }

@@ -37,6 +37,8 @@ func (l *testLeader) clock() time.Duration {
 func (l *testLeader) Elapsed() time.Duration             { return l.elapsed }
 func (l *testLeader) CheckVote(*governance.Roster) error { return l.objection }
 func (l *testLeader) AskRoot()                           { l.rootAsked = true }
+func (*testLeader) AskTime(_, _ entry.Time) bool         { return false }
+func (*testLeader) High() entry.Time                     { return 0 }
 
 func (l *testLeader) Entries() Entries { return l }
 

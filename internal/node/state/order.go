@@ -34,7 +34,7 @@ func (m *Machine) applyOrder(e []byte, tree Tree, next *point) error {
 	if !m.tip.roster.ProvesElections() { // The order is the switch to version 4, and the digest goes by the tip.
 		m.tip.since, next.since = m.tip.size, m.tip.size
 	}
-	next.time, next.switchedAt = o.Time, 0
+	next.time, next.switchedAt, next.clocks = o.Time, 0, m.tip.clocks.AfterOrder(&m.txn, o.Time)
 	return nil
 }
 
@@ -45,8 +45,8 @@ func (m *Machine) checkOrder(o *entry.Order, recovery *governance.Recovery, tree
 		return m.failure.set(fmt.Errorf("reading the edge of the tree: %w", err))
 	case o.Base.Size != m.tip.size || !slices.Equal(o.Base.Edge, edge.Hashes()):
 		return errors.New("its base is not the log before it")
-	case o.Time < m.tip.time:
-		return fmt.Errorf("ledger time runs backward, from %v to %v", m.tip.time, o.Time)
+	case o.Time < m.LatestDate():
+		return fmt.Errorf("ledger time runs backward, from %v to %v", m.LatestDate(), o.Time)
 	}
 	if err := m.checkCertified(o.Base.Checkpoints[0], recovery.Certificate); err != nil {
 		return fmt.Errorf("the first checkpoint of its base: %w", err)

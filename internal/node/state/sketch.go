@@ -19,8 +19,7 @@ import (
 // The position plays no part.
 func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, c rules.Context, roster *governance.Roster, w *entry.Write) rules.Sketch {
 	member := c.Member
-	sketcher.Begin(c.Time)
-	sketcher.SignedAt(c.Clock)
+	sketcher.Begin(c.Time, c.Doubt)
 	sketcher.Concern(roster.SetOf(member))
 	if w.Ref != "" {
 		key := rules.AppendReferenceKey(sketcher.Room(2+len(member)+len(w.Ref)), member, w.Ref)
@@ -114,7 +113,7 @@ func (o *ownRows) Get(key []byte) []byte { return o.all.valueOf(o.find(key)) }
 
 // sketchHolds tells whether a write has a sketch, and the rules would make the same one at the tip.
 func (m *Machine) sketchHolds(s *signed, w *write, now entry.Time) bool {
-	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || !w.sketch.HoldsAt(now) {
+	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || !w.sketch.HoldsAt(now, m.doubt(s, now)) {
 		return false
 	}
 	own := s.space.rowsOf(w)

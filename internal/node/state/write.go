@@ -59,7 +59,7 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 		return rules.Refuse("revoked-key", "key %d of %s has been revoked", s.key, s.member)
 	case now > s.expiry:
 		// It is final only once the ledger itself has passed the expiry: the next leader's clock may be behind this one's.
-		denial := rules.Refuse(ruleExpired, "the request expired at %v, and the ledger time is %v", s.expiry, now)
+		denial := rules.Refuse(ruleExpired, "the request expired at %v, and the date is %v", s.expiry, now)
 		denial.Final = m.tip.time > s.expiry
 		return denial
 	case w.Op >= entry.FirstGovernanceOp && !key.Governance:
@@ -90,7 +90,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		}
 		return err
 	}
-	roster, err := m.runRules(s.contextAt(m.id, m.tip.size, now), w)
+	roster, err := m.runRules(m.contextAt(s, now), w)
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
@@ -118,7 +118,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 // advance moves the tip past a write whose changes take this many bytes of the log.
 func (m *Machine) advance(now entry.Time, changed int64, concerned rules.MemberSet) {
 	m.concerns.note(m.tip.size, concerned)
-	m.tip.size, m.tip.time, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, nil, false
+	m.tip.size, m.tip.time, m.tip.sum, m.tip.snapshot = m.tip.size+1, m.tip.clocks.TimeAfter(m.tip.time, now), nil, false
 	m.tip.bytes += changed
 	if !m.inline {
 		m.digest.offer()
@@ -204,6 +204,9 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if denial == nil {
 		return outcome
 	}
+	if m.awaitsLedgerTime(s, now, denial) && leader.AskTime(denial.Deadline, s.extras.Clock) {
+		return Outcome{Denial: errOutOfOrder} // it goes again, and so does the rest of its request
+	}
 	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed; mayBeLate && denial.Final {
 		if refusal := m.refusalAtTip(s, w); refusal != nil {
 			outcome.Denial = refusal
@@ -221,7 +224,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusalAtTip(s *signed, w *write) *rules.Denial {
 	defer m.txn.discard()
-	_, err := m.runRules(s.contextAt(m.id, m.tip.size, m.tip.time), w)
+	_, err := m.runRules(m.contextAt(s, m.tip.time), w)
 	if denial, denied := errors.AsType[*rules.Denial](err); denied && denial.Final {
 		return denial
 	}

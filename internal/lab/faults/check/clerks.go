@@ -47,7 +47,7 @@ func (c *run) readOffers(position uint64, by entry.Header, write entry.Write) er
 		}
 		c.offers.until[e.Document] = by.Time + entry.Time(e.LapseMillis)
 	case trade.OpTake:
-		if c.Sales.Taken++; by.Time > c.offers.until[write.Document] {
+		if c.Sales.Taken++; max(by.Time, by.Seal.Clock.Add(-governance.ClockGrace)) > c.offers.until[write.Document] {
 			c.broke(TradeRules, "position %d takes an offer at %v, and none lasts until then", position, by.Time)
 		}
 		delete(c.offers.until, write.Document)

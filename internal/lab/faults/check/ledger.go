@@ -49,7 +49,9 @@ type history struct {
 	tree      record.Tree
 	used      map[record.Fingerprint]uint64 // the position that used each reference or version
 	assembly  *assembly
-	time      entry.Time
+	time      entry.Time // ledger time
+	lastDate  entry.Time // the latest of any write
+	held      bool       // by the last clock entry, the dates of writes do not move ledger time
 	term      uint64
 	termOwner string
 }
@@ -114,6 +116,10 @@ func (c *run) readEntry(position uint64, data []byte) error {
 	case entry.KindElection:
 		_, err := entry.ParseElection(data)
 		return err
+	case entry.KindClocks:
+		clocks, err := entry.ParseClocks(data)
+		c.history.held = clocks.Held
+		return err
 	case entry.KindEnlistments:
 		_, err := entry.ParseEnlistments(data)
 		return err
@@ -153,7 +159,7 @@ func (c *run) readWrite(position uint64, data []byte) error {
 	if header.Seal.HasExtras() && !governance.Guards.In(h.assembly.apply) {
 		return fmt.Errorf("it has a clock or a guard under version %d of the rules", h.assembly.apply)
 	}
-	c.readTime(position, header.Time)
+	c.readDate(position, header.Time)
 	id := record.Identify(header.Member, body)
 	h.slots[position].write = id
 	if _, again := h.positions[id]; !again {
@@ -172,6 +178,14 @@ func (c *run) readWrite(position uint64, data []byte) error {
 		return c.readGovernance(position, header, write)
 	}
 	return nil
+}
+
+// readDate lets a date be ahead of ledger time during a hold, and never behind it.
+func (c *run) readDate(position uint64, date entry.Time) {
+	h := c.history
+	if h.lastDate = max(h.lastDate, date); !h.held || date < h.time {
+		c.readTime(position, date)
+	}
 }
 
 func (c *run) readTime(position uint64, time entry.Time) {

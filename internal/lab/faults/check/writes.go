@@ -56,13 +56,17 @@ func (c *run) checkWrites() {
 const clockTolerance = 5 * time.Minute
 
 // checkDates demands that no wrong clock has carried ledger time ahead. That time never runs backward, so the
-// last entry tells. A run that no client saw end has nothing to compare it with.
+// last entry tells. No write may be dated ahead either, unless the voters have started with wrong clocks. A run that no client saw end has nothing to compare it with.
 func (c *run) checkDates() {
 	var end record.Instant
 	for _, certificate := range c.record.Certificates {
 		end = max(end, certificate.Seen)
 	}
-	if dated := record.Instant(c.history.time) * record.Instant(time.Millisecond); end > 0 && dated.Sub(end) > clockTolerance {
+	latest := c.history.time
+	if !slices.ContainsFunc(c.record.Faults, func(f record.Fault) bool { return f.Kind == record.WrongStart }) {
+		latest = max(latest, c.history.lastDate)
+	}
+	if dated := record.Instant(latest) * record.Instant(time.Millisecond); end > 0 && dated.Sub(end) > clockTolerance {
 		c.broke(TimeNotAhead, "the last entry is dated %v after the last certificate was seen", dated.Sub(end))
 	}
 }

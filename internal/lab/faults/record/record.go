@@ -18,6 +18,9 @@ type Instant int64
 
 var origin = time.Now()
 
+// WrongStart is the kind of fault in which half of the voters or more start with wrong clocks.
+const WrongStart = "wrong-start"
+
 // Now reads a clock that starts at the wall time and never steps.
 func Now() Instant { return InstantOf(time.Now()) }
 

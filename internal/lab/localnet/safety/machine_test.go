@@ -107,7 +107,7 @@ func TestLedgerTimeStaysWhenAllClocksJumpAYear(t *testing.T) {
 }
 
 func TestLedgerTimeStaysWithTheMembersWhenAllNodesStartHoursAhead(t *testing.T) {
-	r := newRig(t, localnet.Options{})
+	r := newRig(t, localnet.Options{Apply: 5})
 	machines, clients := r.runMachines(), []*client.Client{r.client("bank4"), r.client("bank5")}
 	r.save(clients[0], "key", "before")
 	for _, m := range machines {

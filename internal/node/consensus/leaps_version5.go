@@ -12,13 +12,12 @@ import (
 
 // crossCheck holds a node's clock to the members', where it would make ledger time leap. Times here are offsets, as from clock.offsetOf.
 type crossCheck struct {
-	steady entry.Time    // where ledger time would be if it had only kept pace with the monotonic clock
-	held   time.Duration // how far the node's clock is ahead of the one that it goes by
+	held time.Duration // how far the node's clock is ahead of the one that it goes by
 }
 
 // read returns the offset to go by. Members whose clocks are slow can stop a leap, but cannot make ledger time stand still.
-func (x *crossCheck) read(own, members entry.Time, heard bool) entry.Time {
-	limit := x.limit(own, members, heard)
+func (x *crossCheck) read(own, pace, members entry.Time, heard bool) entry.Time {
+	limit := x.limit(own, pace, members, heard)
 	if x.held = between(limit, own); x.held <= clockSlack {
 		x.held = 0 // as when only the members' clocks are wrong
 	}
@@ -26,15 +25,12 @@ func (x *crossCheck) read(own, members entry.Time, heard bool) entry.Time {
 }
 
 // limit gives slack only past the members' clocks. Slack past the ledger's own pace would move that, and so add up.
-func (x *crossCheck) limit(offset, members entry.Time, heard bool) entry.Time {
+func (x *crossCheck) limit(offset, pace, members entry.Time, heard bool) entry.Time {
 	if heard && between(members, offset) > clockSlack {
-		return min(offset, max(x.steady, members))
+		return min(offset, max(pace, members))
 	}
 	return offset
 }
-
-// hearMembersFor is how long a node makes no leap once a majority is back. Clients that have no leader dial four times a second.
-const hearMembersFor = time.Second
 
 func (d *dater) noteInformed() {
 	if d.clock.now >= d.informedUntil {
@@ -46,7 +42,7 @@ func (d *dater) noteInformed() {
 // wouldLeap tells whether the leader's next date is far past the time that the ledger has kept.
 func (d *dater) wouldLeap() bool {
 	k := d.clock
-	return between(k.check.steady, k.offsetOf(d.ledgerTime())) > clockSlack && d.log.Time() >= undatedBefore
+	return between(k.pace, k.offsetOf(d.date())) > clockSlack && d.log.Time() >= undatedBefore
 }
 
 // awaitsMembers tells whether a write must wait, since it would make a leap before the members can have told their clocks.
@@ -61,13 +57,13 @@ func (d *dater) rootDate(asked bool) entry.Time {
 	if d.clock.since(d.informedSince) < d.timing.JumpWait && !asked && d.wouldLeap() {
 		return d.log.Time()
 	}
-	return d.ledgerTime()
+	return d.date()
 }
 
 // isDue tells whether a deadline has come, and no entry shows that yet. A reader may be an auditor, whose
 // clock does not count, so it causes a leap only if the members' clocks are known.
 func (d *dater) isDue(deadline entry.Time) bool {
-	if deadline < d.log.Time() || deadline >= d.ledgerTime() || d.awaitsMembers() {
+	if deadline < d.log.Time() || deadline >= d.date() || d.awaitsMembers() {
 		return false
 	}
 	return d.membersHeard || !d.wouldLeap()

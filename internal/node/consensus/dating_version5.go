@@ -10,7 +10,7 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
-// Ledger time cannot be turned back, and credits expire by it. So it goes only where most voters' clocks
+// Until the log has a clock entry, a date cannot be turned back, and credits expire by it. So it goes only where most voters' clocks
 // agree, and only once they have kept to that for a while.
 
 const (
@@ -24,8 +24,6 @@ const (
 	leapWaitForAMonth = 10
 	// The members' clocks can cut the wait short for a pause up to this long. That wait is too short for an operator to act in.
 	longestBorneOut = 2 * month
-	// Ledger time begins at 0, and stays near that until a leader knows a majority's clocks. The first real date is no leap.
-	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
 
 // dater chooses the dates of a leader's entries, and judges those of the entries that a follower is sent.
@@ -73,7 +71,7 @@ func (d *dater) compareClocks(leads bool) {
 			reached, middle := offsets[max(0, len(offsets)-set.Majority())], offsets[len(offsets)/2]
 			// In a bare majority that is the slowest clock. It must not stop the pace that the ledger has kept, nor outweigh
 			// half of an even set, which is no minority either.
-			borneOut := k.check.steady
+			borneOut := k.pace
 			if half := (len(set.Voters) + 1) / 2; half <= len(offsets) && len(offsets) < len(set.Voters) {
 				borneOut = max(borneOut, offsets[len(offsets)-half])
 			}
@@ -93,7 +91,7 @@ func (d *dater) compareClocks(leads bool) {
 	} else {
 		d.noteInformed()
 	}
-	k.earlyMedian, k.lateMedian = k.check.limit(early, d.members, d.membersHeard), late
+	k.earlyMedian, k.lateMedian = k.check.limit(early, k.pace, d.members, d.membersHeard), late
 	if informed || d.leaps() {
 		d.watchLeap(leads)
 	}
@@ -128,17 +126,17 @@ func (d *dater) watchLeap(leads bool) {
 	}
 }
 
-// Time returns the date that this node would give the next write if it led. Clients sign expiries and judge
-// deadlines by it, so it too follows no minority's clock. A follower may know too few clocks, and so also goes by
-// its leader's word, as far as its own clocks or an idle log bear that out.
-func (c *Core) Time(now Now) entry.Time {
-	c.clock.advance(now)
-	if l := c.peers.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.peers.knowsClock(c.leader()) {
-		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(longestIdle)).Add(c.timing.MaxAhead)
-		return max(c.dater.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
-	}
-	return c.dater.ledgerTime()
+// timeToTell believes the leader as far as this node's own clocks or an idle log bear it out.
+func (d *dater) timeToTell(leaders entry.Time) entry.Time {
+	credible := max(d.clock.timeOf(d.clock.latestFair()), d.log.Time().Add(longestIdle)).Add(d.timing.MaxAhead)
+	return max(d.date(), min(leaders, credible))
 }
+
+func (d *dater) holdsWrites() bool { return d.leap.wait > 0 || d.awaitsMembers() }
+
+// highestTerm is the last term that release 0.5.0 enters on another's word, and so this node too while such nodes may run: the
+// number of milliseconds since 1970. The other voters' clocks count only as far as a majority's do.
+func (d *dater) highestTerm() uint64 { return uint64(max(d.clock.reading.Wall, d.medianTime())) }
 
 // medianToTell is the time that a ping passes on, or 0.
 func (d *dater) medianToTell() uint64 {
@@ -148,8 +146,7 @@ func (d *dater) medianToTell() uint64 {
 	return uint64(d.medianTime())
 }
 
-// ledgerTime is the date for the leader's next entry.
-func (d *dater) ledgerTime() entry.Time {
+func (d *dater) date() entry.Time {
 	if d.leap.wait > 0 {
 		return d.log.Time()
 	}
@@ -180,6 +177,9 @@ func (k *clock) committed(date entry.Time, hasSigned bool) {
 // dated by that term's clocks, which may be gone, so those count too. If it is too late even by them, voters that lack
 // it are given time to elect one of their own. If they have not, the ledger cannot go on without it.
 func (d *dater) checkDate(date entry.Time, inherited bool, leader string) error {
+	if d.log.Clocks().InLog() {
+		return nil // apply checks it
+	}
 	k := d.clock
 	offset := k.latestFair()
 	if inherited && date > offset.Add(k.reading.Elapsed) {
@@ -237,22 +237,10 @@ func (d *dater) bearsLiar() bool {
 	return roster.ProvesElections() && slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
 }
 
-// ClockHealth is what an operator should know of the clocks. Each field is 0 if all is well.
-type ClockHealth struct {
-	Jump        time.Duration // of this node's clock, which it does not yet believe
-	PastMembers time.Duration // how far its clock is ahead of the members', which it goes by meanwhile
-	Leap        time.Duration // unless it follows a leader, the pause that ledger time has yet to cross
-	LeapWait    time.Duration // until it does
-	LedgerAhead time.Duration // of this node's clock
-}
-
 func (d *dater) clockHealth(follows bool) ClockHealth {
-	h := ClockHealth{Jump: d.clock.wall.pendingJump(), PastMembers: d.clock.check.held}
+	h := ClockHealth{PastMembers: d.clock.check.held}
 	if wait := d.leap.wait; wait > 0 && !follows { // a follower may just be behind
 		h.Leap, h.LeapWait = d.undated(), wait
-	}
-	if ahead := between(d.clock.reading.Wall, d.log.Time()); ahead > d.timing.MaxAhead {
-		h.LedgerAhead = ahead
 	}
 	return h
 }
