@@ -115,8 +115,8 @@ func TestACertificateProvesWhoHeldABill(t *testing.T) {
 		insurer1 0 bill certify shipper1/b --ref held => Already saved; held by bank1
 		insurer1 1 bill certify shipper1/other --ref held => has used reference
 		insurer1 0 bill certify shipper1/b => held by bank2
-		bank3    1 verify absent.json => Not live: as of; bill shipper1/B has not been issued
-		bank3    3 verify held.json => True, but not shown to be up to date; is active at version 1, held by bank1
+		bank3    1 verify absent.json => Not live: as of; bill shipper1/B had not been issued
+		bank3    3 verify held.json => True, but not shown to be up to date; was active at version 1, held by bank1
 		bank3    0 bill history shipper1/b => 2 of 2 events`))
 }
 

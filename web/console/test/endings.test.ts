@@ -53,8 +53,8 @@ test("a presentation whose reply arrives during a reload is not made twice", asy
   const page = await clerk(seller, at("credit", id));
   // On a slow link the old page lives on until the new one has come, and the reply arrives in between.
   const [reloading, answered] = [latch(), latch()];
-  await page.route("**/v1/credits/present", (route) => reloading.promise.then(() => route.continue()), { times: 1 });
-  await page.route(`${seller.url}/`, (route) => (reloading.resolve(), answered.promise.then(() => route.continue())), { times: 1 });
+  await page.route("**/v1/credits/present", (route) => reloading.promise.then(() => route.continue()));
+  await page.route(`${seller.url}/`, (route) => (reloading.resolve(), answered.promise.then(() => route.continue())));
   page.on("console", (message) => message.text() === "answered" && answered.resolve());
   await page.evaluate(() => {
     const afterTheStore = () => (indexedDB.open("tidewater").onsuccess = function () {
@@ -93,7 +93,7 @@ test("Escape neither drops a filing nor hides its end, and a filing that was not
   await fillIn(page, { "Or a percentage": "25", "The other documents": sample("cover.txt") });
   await page.getByRole("button", { name: "Sign and file" }).waitFor();
   const escaped = latch();
-  await page.route("**/credits/present", (route) => escaped.promise.then(() => route.continue()), { times: 1 });
+  await page.route("**/credits/present", (route) => escaped.promise.then(() => route.continue()));
   await press(page, "Sign and file");
   for (let n = 0; n < 3; n++) await page.keyboard.press("Escape");
   escaped.resolve();
@@ -164,16 +164,16 @@ test("a holder with only the console makes a dossier that shows good title", asy
 });
 
 test("on a low screen, the end of a vote is in sight", async () => {
-  const { proposal } = network.as<{ proposal: string }>("bank2", "propose", "member", "--remove", "insurer2");
+  const leavers = ["insurer2", "insurer3", "shipper4", "bank5"];
+  const { proposal } = network.as<{ proposal: string }>("bank2", "propose", "member", "--remove", leavers.join());
   const gateway = await network.gateway("bank1", "--governance");
   const page = await signIn(gateway, gateway.token("govern"), `#proposal?id=${proposal}`);
   await page.setViewportSize({ width: 1366, height: 650 });
   await press(page, "Vote yes");
-  for (let n = 0; n < 20; n++) bill(`LEAVER-${n}`, "insurer2");
+  for (const leaver of leavers) bill(`A-LONG-NUMBER-OF-A-BILL-OF-${leaver}`, leaver);
   for (const outcome of ["No vote was cast.", "Your vote is saved."]) {
     await press(page, "Cast a yes vote");
     const [{ y, height }, dialog] = [(await page.getByText(outcome).boundingBox())!, (await page.locator("dialog").boundingBox())!];
-    await page.screenshot({ path: `build/screenshots/low-${outcome.length}.png` });
     assert.ok(y >= dialog.y && y + height <= dialog.y + dialog.height, `"${outcome}" is out of sight`);
     assert.doesNotMatch(await dialogText(page), /is signed/);
   }
