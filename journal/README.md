@@ -29,6 +29,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Recovery orders](decisions/recovery-orders.md) | After a lost majority the members sign a second genesis for new nodes. Nobody believes one for its signatures alone. |
 | [What a recovering node costs](decisions/recovering-nodes.md) | After an outage the leader first feeds only the majority that commit needs. Its skipping of certified signatures [was undone](bugs/consensus/majority-commits-unsigned-write.md). |
 | [Clocks that jump](decisions/ledger-time.md) | A node checks its wall clock against the monotonic one, and a leader waits before ledger time crosses a gap of over a day. |
+| [The voters' clocks go in the log](decisions/voters-clocks.md) | Dates follow the voters' signed clocks, ledger time is held after a jump, and a deadline needs the signer's clock too. |
 | [The members' clocks](decisions/members-clocks.md) | Each voter holds its clock to those of the members that it hears, so wrong clocks on most voters do not carry ledger time ahead. |
 
 ## Links

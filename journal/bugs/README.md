@@ -8,6 +8,8 @@ The bugs that are open today are the [known issues](../../docs/known-issues.md).
 
 Elections, replication, changes of the voters and ledger time.
 
+- [Wrong clocks decided deadlines, delayed writes and split terms (fixed from version 6)](consensus/wrong-clocks-decided-deadlines.md)
+- [A restarted node told its clients the date of its last entry](consensus/restarted-node-tells-stale-time.md)
 - [A candidate changed its rank unseen, and split the vote](consensus/candidate-changes-its-rank.md)
 - [A dishonest leader stopped writes by beginning a transition early](consensus/early-transition-halts.md)
 - [A leader that cut-short voters had elected resigned before they could catch up](consensus/election-storm-never-sends-for-snapshot.md)
@@ -58,23 +60,23 @@ Elections, replication, changes of the voters and ledger time.
 - [One member's fast clocks moved ledger time ahead while another voter was down](consensus/last5-one-members-fast-clock-leaps-time.md)
 - [Writes waited 5 s after an outage of two days](consensus/lead4-long-outage-delays-writes.md)
 - [A transition on the enlistments of wiped joiners halts the ledger (open)](consensus/lead4-old-enlistments-halt-ledger.md)
-- [Members that all reach one follower do not stop a leap (open in even sets)](consensus/members-at-one-node-hold-no-time.md)
-- [One slow voter in a bare majority of an odd set backdates writes (open)](consensus/slow-voter-backdates-odd-set.md)
+- [Members that all reach one follower do not stop a leap (fixed from version 6)](consensus/members-at-one-node-hold-no-time.md)
+- [One slow voter in a bare majority of an odd set backdates writes (fixed from version 6)](consensus/slow-voter-backdates-odd-set.md)
 - [A dishonest leader halted an even set with a long uncommitted tail](consensus/core6-liar-long-tail-halts.md)
 - [A dishonest leader left more uncommitted changes than a needed voter would take](consensus/core6-liar-overfills-voters.md)
 - [A dishonest leader moved ledger time ahead without limit, once an honest voter had restarted](consensus/core6-liar-ratchets-time.md)
 - [A dishonest leader put half of the voters in a term that the others ignored](consensus/core6-liar-splits-terms.md)
 - [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)
 - [One fast gateway outweighs right members that own no majority of the voters (open)](consensus/fast-gateway-outweighs-few-members.md)
-- [Beside a gateway that is seconds fast, one slow voter backdates writes (open)](consensus/path6-fast-gateway-silences-members.md)
+- [Beside a gateway that is seconds fast, one slow voter backdates writes (fixed from version 6)](consensus/path6-fast-gateway-silences-members.md)
 - [One fast gateway outweighed eleven right members, and ledger time leapt](consensus/path6-one-gateway-outweighs-members.md)
-- [Two slow gateways backdate writes after an outage (open)](consensus/path6-two-slow-gateways-revive-offer.md)
+- [Two slow gateways backdate writes after an outage (fixed from version 6)](consensus/path6-two-slow-gateways-revive-offer.md)
 - [The bound on a dishonest leader's tail made honest leaders turn most writes away](consensus/tail-bound-starved-narrow-lines.md)
-- [Right members that own no node can lift the hold on ledger time (open)](consensus/last6-more-right-members-leap-time.md)
+- [Right members that own no node can lift the hold on ledger time (fixed from version 6)](consensus/last6-more-right-members-leap-time.md)
 - [Beside a node of 0.4.0, two slow members of twelve backdated writes](consensus/last6-old-node-hides-right-members.md)
 - [A liar's tail of many root entries held an even set up long after the liar had gone](consensus/last6-disowning-takes-minutes.md)
 - [A liar that had itself elected many thousand times halted an even set](consensus/liar-piles-up-elections.md)
-- [Three voters of four commit nothing after a power cut if two have slow clocks (open)](consensus/last6-two-slow-clocks-halt-four.md)
+- [Three voters of four commit nothing after a power cut if two have slow clocks (fixed from version 6)](consensus/last6-two-slow-clocks-halt-four.md)
 - [The waits for leaders that fall silent in a row add up (open)](consensus/faults-in-a-row.md)
 - [Ledger time follows the voters' wrong clocks if no member knows better](consensus/most-clocks-wrong-without-members.md)
 - [Pipes that are bad for every node can cost an election (open)](consensus/needless-elections-on-narrow-pipes.md)

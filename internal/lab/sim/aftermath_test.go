@@ -182,7 +182,7 @@ func TestAFastClockLetsNoLiarSplitTheTerms(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.turnLiar()
 		s.nameTermAhead(50*time.Minute, 2)
-		known.Bug(t, "liar-and-fast-clock-split-terms", func() error {
+		known.Bug(t, "clocks-under-version-5", func() error {
 			if !s.outlivesLiar() {
 				return known.Symptom("no write commits, with n2 in term %d and n3 in term %d", s.node(2).status.Term, s.node(3).status.Term)
 			}
@@ -251,7 +251,7 @@ func TestHalfAnEvenSetStartsWithSlowClocks(t *testing.T) {
 		s.runFor(100 * ms)
 		s.free, s.machine(2).skew, s.machine(3).skew = true, -time.Hour, -time.Hour
 		s.restart(1, 2, 3)
-		known.Bug(t, "last6-two-slow-clocks-halt-four", func() error {
+		known.Bug(t, "clocks-under-version-5", func() error {
 			if !s.writesWithin(4 * promisedWait) {
 				return known.Symptom("no write commits")
 			}

@@ -22,7 +22,7 @@ func TestAllNodesStartHoursAheadAndNoMemberKnowsBetter(t *testing.T) {
 				s.recover()
 				lead := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now)) * ms
 				s.expect(lead > -time.Second, "ledger time is %v behind", -lead)
-				known.Bug(t, "most-clocks-wrong", func() error { return known.Excess("the lead of ledger time", lead, 0, skew) })
+				known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the lead of ledger time", lead, 0, skew) })
 			})
 		})
 	}

@@ -134,7 +134,7 @@ func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 		s.startAllAhead(30 * day)
 		began := s.now
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
-		known.Bug(t, "weeks-off-delay-writes", func() error { return known.Excess("its wait", s.now-began, promisedWait, 12*time.Second) })
+		known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("its wait", s.now-began, promisedWait, 12*time.Second) })
 		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
 	})
 }
@@ -385,7 +385,7 @@ func TestSuchVotersTakeTheFirstWriteAfterAnOutageInTime(t *testing.T) {
 		s.loseTheFirstWriteAfterAnOutage()
 		began := s.now
 		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
-		known.Bug(t, "slow-clocks-and-old-log", func() error { return known.Excess("the first write's wait", s.now-began, promisedWait, 6*time.Second) })
+		known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the first write's wait", s.now-began, promisedWait, 6*time.Second) })
 	})
 }
 

@@ -97,7 +97,7 @@ func TestOneFastGatewayAgainstAllOwnersAndManyGuestsOfOneNode(t *testing.T) {
 	storyAtVersion5(t, 4, func(s *stage) {
 		s.startPastTheGap(4)
 		others := append(guests(7, 0, 1), gateway{"fast", gap, nil})
-		known.Bug(t, "last6-more-right-members-leap-time", func() error {
+		known.Bug(t, "clocks-under-version-5", func() error {
 			return known.Excess("the leap", s.stepWith(s.atOwnNodes(4, 0), others...), 0, gap)
 		})
 	})
@@ -114,7 +114,7 @@ func TestTwoGatewaysAtEveryNodeAgainstAllVotersAndTheirOwners(t *testing.T) {
 	})
 	t.Run("the two are slow", func(t *testing.T) {
 		storyAtVersion5(t, 4, func(s *stage) {
-			known.Bug(t, "path6-two-slow-gateways-revive-offer", func() error { return known.Excess("the lag", gap-step(s), 0, gap) })
+			known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the lag", gap-step(s), 0, gap) })
 		})
 	})
 }
@@ -122,7 +122,7 @@ func TestTwoGatewaysAtEveryNodeAgainstAllVotersAndTheirOwners(t *testing.T) {
 func TestOneFastGatewayAgainstTwoRightOwnersOfFour(t *testing.T) {
 	storyAtVersion5(t, 4, func(s *stage) {
 		s.startPastTheGap(4)
-		known.Bug(t, "fast-gateway-outweighs-few-members", func() error {
+		known.Bug(t, "clocks-under-version-5", func() error {
 			return known.Excess("the leap", s.stepWith(s.atOwnNodes(2, 0), guests(1, gap)...), 0, gap)
 		})
 	})
@@ -135,7 +135,7 @@ func TestOneSlowVoterOfABareMajorityBesideAGatewayThatIsSecondsFast(t *testing.T
 		s.machine(3).skew = 0
 		s.restart(3)
 		s.runFor(time.Second)
-		known.Bug(t, "slow-voter-backdates-odd-set", func() error {
+		known.Bug(t, "clocks-under-version-5", func() error {
 			return known.Excess("the lag", gap-s.stepWith(s.atOwnNodes(3, gap), guests(1, gap+3*time.Second)...), 0, gap)
 		})
 	})

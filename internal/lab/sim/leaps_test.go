@@ -211,7 +211,7 @@ func TestMembersThatAllReachOneFollowerHoldLedgerTime(t *testing.T) {
 	// To the leader this looks the same as the story in which that follower lies after an outage.
 	t.Run("in an even set", func(t *testing.T) {
 		storyAtVersion5(t, 4, func(s *stage) {
-			known.Bug(t, "members-at-one-node-hold-no-time", func() error { return known.Excess("the lead of ledger time", lead(s, 4), 5*time.Minute, 5*time.Hour) })
+			known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the lead of ledger time", lead(s, 4), 5*time.Minute, 5*time.Hour) })
 		})
 	})
 }
@@ -282,14 +282,14 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 			storyAtVersion5(t, 5, func(s *stage) {
 				tell(s)
 				s.membersSkew = 2 * time.Minute
-				known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
+				known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
 			})
 		})
 	}
 	// To the voters this looks the same as two fast clocks, which are a minority too.
 	t.Run("in an odd set, without members", func(t *testing.T) {
 		storyAtVersion5(t, 5, func(s *stage) {
-			known.Bug(t, "slow-voter-backdates-odd-set", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
+			known.Bug(t, "clocks-under-version-5", func() error { return known.Excess("the lag", lag(s, 5), time.Second, 121*time.Second) })
 		})
 	})
 }

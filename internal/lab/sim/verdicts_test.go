@@ -11,19 +11,25 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 // These stories are of a ledger whose log has the voters' clocks. An outage is told as a step of every right clock.
 
-// expectVerdict asks about a deadline as a client would, until the leader has judged it. That must be within the bound on a write.
-func (s *stage) expectVerdict(due, signer time.Duration, want verdict) {
+// verdictOn asks about a deadline as a client would, until the leader has judged it or the bound on a write is over.
+func (s *stage) verdictOn(due, signer time.Duration) verdict {
 	got, began := askAgain, s.now
 	for ; got == askAgain && s.now < began+promisedWait; s.runFor(20 * ms) {
 		if n := s.leader(); n != 0 {
 			got = s.askVerdict(s.node(n), due-(s.now-began), signer)
 		}
 	}
+	return got
+}
+
+func (s *stage) expectVerdict(due, signer time.Duration, want verdict) {
+	got := s.verdictOn(due, signer)
 	s.expect(got == want, "a deadline in %v is %s for a signer that is off by %v, not %s", due, got, signer, want)
 }
 
@@ -349,5 +355,19 @@ func TestANodeThatHasJustStartedClaimsNoTime(t *testing.T) {
 		s.heal()
 		s.until("n3 knows the time", func() bool { return s.node(3).status.KnowsTime })
 		s.expectToldTime(3, -time.Second, time.Second)
+	})
+}
+
+// The nodes get the same messages as after an outage, in which this verdict is right.
+func TestASignerAndAllVotersAreFastTogether(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(gap)
+		s.expectVerdict(gap/2, 0, isUndecided)
+		known.Bug(t, "signer-and-voters-wrong-together", func() error {
+			if s.verdictOn(gap/2, gap) == hasPassed {
+				return known.Symptom("a deadline that is hours away has passed")
+			}
+			return nil
+		})
 	})
 }

@@ -1,4 +1,6 @@
-# Right members that own no node can lift the hold on ledger time (open)
+# Right members that own no node can lift the hold on ledger time (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** an independent test of [the fix for one fast gateway](path6-one-gateway-outweighs-members.md), by a model. By the code, 0.4.0 leaps too.
 

@@ -1,4 +1,6 @@
-# Three voters of four commit nothing after a power cut if two have slow clocks (open)
+# Three voters of four commit nothing after a power cut if two have slow clocks (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** an independent test of the core on real processes, by a model.
 

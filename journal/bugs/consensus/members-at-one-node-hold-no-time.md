@@ -1,4 +1,6 @@
-# Members that all reach one follower do not stop a leap (open in even sets)
+# Members that all reach one follower do not stop a leap (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** the work on [members that reach only their own nodes](core4-own-node-members-hold-no-time.md), in the simulator, by a model.
 

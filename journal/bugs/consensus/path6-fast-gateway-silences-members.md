@@ -1,4 +1,6 @@
-# Beside a gateway that is seconds fast, one slow voter backdates writes (open)
+# Beside a gateway that is seconds fast, one slow voter backdates writes (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** an independent test of the second attempt at a slow voter, by a model.
 

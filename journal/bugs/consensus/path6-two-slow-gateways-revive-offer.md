@@ -1,4 +1,6 @@
-# Two slow gateways backdate writes after an outage (open)
+# Two slow gateways backdate writes after an outage (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** an independent test of the members' clocks, by a model. Release 0.4.0 has it too.
 

@@ -1,4 +1,6 @@
-# One slow voter in a bare majority of an odd set backdates writes (open)
+# One slow voter in a bare majority of an odd set backdates writes (fixed from version 6)
+
+[Version 6 has replaced this dating.](wrong-clocks-decided-deadlines.md)
 
 **Found by** the work on [the same case in an even set](title5-one-slow-voter-backdates-after-restart.md), in the simulator, by a model.
 
