@@ -20,7 +20,7 @@ A bound that differed between nodes would itself halt the ledger, since a voter 
 
 **Test.** `TestWritesGoOnAfterALiarsLongTail`, with and without restarts, failed on the old code once that had the same small bound on what is held aside.
 `TestLeadersThatCannotCommitAFullTailAddNothingToIt` and `TestAFullTailMakesWayForCertifiedEntries` check that the new bound halts nobody.
-The find's script waited for the voters to take the whole tail. In its replacement the liar goes on with as much as they have taken.
+The test of the same name in `localnet/safety` plays the find on real nodes, with the real bounds. Its liar goes on with as much of the tail as the voters take. With the bound removed, no write was saved in 30 s.
 
 **Cost.** A node that catches up on history without waypoints turns to a snapshot after 112 MiB of entries, if 256 MiB of changes have not come first. Voters of 0.4.0 still take any tail.
 

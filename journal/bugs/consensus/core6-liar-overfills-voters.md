@@ -8,6 +8,6 @@
 
 **Fix.** The tail is now bounded. That alone would not do, since small entries can change large rows. So a follower no longer slows the stream if most of its backlog is uncommitted, it has all that the leader has committed, and the leader's first root entry has yet to come.
 
-**Test.** `TestAnOverfullFollowerLetsAnInheritedTailCome` failed on the old code. The bound has its own tests, and the script has the same replacement.
+**Test.** `TestAnOverfullFollowerLetsAnInheritedTailCome` failed on the old code. `TestWritesGoOnAfterALiarsLongTail` in `localnet/safety` plays the find on real nodes, and failed with both fixes removed.
 
 **Cost.** Such a follower needs as much memory for the inherited changes as its leader does.
