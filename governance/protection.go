@@ -13,10 +13,10 @@ const RuleUnprotected = "gives-up-protection"
 
 // BearsDishonestMember tells whether any two majorities of a set share voters of two different members. Majorities of an
 // even set share two voters, and those of an odd set only one. So it takes an even set in which no member owns two.
-func BearsDishonestMember(set entry.NodeSet) bool { return weakness(set) == "" }
+func BearsDishonestMember(set entry.NodeSet) bool { return SetWeakness(set) == "" }
 
-// weakness says why a set bears no dishonest member, or returns "".
-func weakness(set entry.NodeSet) string {
+// SetWeakness says why a set bears no dishonest member, or returns "".
+func SetWeakness(set entry.NodeSet) string {
 	if len(set.Voters)%2 == 1 {
 		return fmt.Sprintf("%d voters are an odd number", len(set.Voters))
 	}
@@ -32,7 +32,7 @@ func weakness(set entry.NodeSet) string {
 // It returns "" if none could.
 func (r *Roster) Weakness(sets ...entry.NodeSet) string {
 	for _, set := range sets {
-		if reason := weakness(set); reason != "" {
+		if reason := SetWeakness(set); reason != "" {
 			return reason
 		}
 	}

@@ -68,6 +68,7 @@ type Proved struct {
 	Root       *entry.Root // if Kind is entry.KindRoot
 	Checkpoint entry.Checkpoint
 	Signers    []entry.Voter
+	Sets       []entry.NodeSet // the one or two that the signers are a majority of
 	// KeptByOrder says that a recovery has kept the entry, and perhaps not the checkpoint. So no later checkpoint need extend that.
 	KeptByOrder bool
 	// EndedBy is the first recovery order since the signers' time, or nil. Such signers cannot say what holds today.
@@ -129,6 +130,7 @@ func (t *Trust) prove(r *Receipt) (*Proved, error) {
 		return nil, fmt.Errorf("the entry is not at position %d under the signed root: %w", r.Position, err)
 	}
 	p := &Proved{Ledger: t.id, Position: r.Position, Kind: entry.KindOf(r.Entry), Checkpoint: c.Checkpoint, Signers: t.signers(c), Standing: Stands}
+	p.Sets, _ = t.setsOf(c) // The certificate has been checked.
 	if err := p.read(r.Entry); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

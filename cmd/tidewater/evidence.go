@@ -29,6 +29,8 @@ import (
 type trusted struct {
 	*governance.Genesis
 	trust *receipt.Trust // by the genesis, and by the recovery order if there is one
+
+	hasProfile bool // --as names a profile of this ledger
 }
 
 // complete gives a lineage from a file the recovery orders that it names.
@@ -61,7 +63,7 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 				return nil, wrongCall("--as %s is no profile of the ledger that --genesis names", a.as)
 			}
 		}
-		t := &trusted{Genesis: genesis}
+		t := &trusted{Genesis: genesis, hasProfile: hasProfile}
 		if *order != "" {
 			if _, t.trust, err = readOrder(*order, genesis, *fingerprint); err == nil && hasProfile {
 				// An earlier order must not hide the profile's.

@@ -19,12 +19,11 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-const noAnchorWarning = "No anchor was given, so this trusts that no retired set of nodes has signed a false history. Pin one with 'tidewater anchor'."
-
 // verification is what receipts are checked against. All but trust is optional.
 type verification struct {
 	trust    *receipt.Trust
 	anchor   *receipt.Anchor
+	newest   entry.Checkpoint // that the profile has verified
 	proof    *receipt.Consistency
 	export   *audit.Export
 	document *document.Document
@@ -46,6 +45,8 @@ func (a *app) verifyCommand() *cobra.Command {
 		Long: `Check a receipt, a dossier, or every *.json under a folder as a receipt, offline.
 
 A valid receipt proves that its entry is in the ledger. It says nothing of later events.
+With --as it is also held to the recovery order, the changes of nodes and the newest checkpoint that
+the profile knows.
 With --anchor, a receipt that is older than the anchor needs --proof or --ledger, or a fresh copy
 from 'tidewater receipt'.
 
@@ -71,8 +72,6 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 		switch {
 		case err != nil:
 			return wrongCall("%w", err)
-		case *proof != "" && *anchor == "":
-			return wrongCall("--proof needs --anchor")
 		case *saltFrom != "" && *file == "":
 			return wrongCall("--salt-from needs --file")
 		case info.IsDir() && *file+*proof+*bill != "":
@@ -86,12 +85,19 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 		if err != nil {
 			return err
 		}
+		newest, err := a.learnFromProfile(g)
+		if err != nil {
+			return err
+		}
 		v, err := newVerification(g, *anchor, *ledger)
 		if err != nil {
 			return err
 		}
 		if v.proof, err = readIfNamed(*proof, receipt.ParseConsistency); err != nil {
 			return noVerdict(err)
+		}
+		if v.newest = newest; v.proof != nil && *anchor == "" && v.proof.New != newest.Size {
+			return wrongCall("--proof needs --anchor, unless it ends at the newest checkpoint of the profile that --as names")
 		}
 		if *bill != "" {
 			if v.demand.Bill, err = trade.NormalizeID(*bill); err != nil {
@@ -220,6 +226,11 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	case v.anchor != nil:
 		if err = unjoined(v.anchor.Admits(proved.Checkpoint, v.proof)); errors.Is(err, receipt.ErrNeedsProof) {
 			err = wrongCall("%w: add --ledger, or --proof from 'tidewater consistency'", err)
+		}
+	}
+	if err == nil && v.joinsProfile(proved) {
+		if err = unjoined(receipt.CheckConsistent(proved.Checkpoint, v.newest, v.proof)); err != nil {
+			err = fmt.Errorf("against the profile's newest checkpoint: %w", err)
 		}
 	}
 	return proved, err

@@ -22,6 +22,7 @@ type dossierVerdict struct {
 	Error string `json:"error,omitempty"`
 	*dossier.Finding
 	Anchored bool `json:"anchored"`
+	doubts
 }
 
 func (a *app) verifyDossier(v *verification, path string, content []byte, extract string) error {
@@ -37,7 +38,13 @@ func (a *app) verifyDossier(v *verification, path string, content []byte, extrac
 		if longer, err := v.trust.WithAnchor(d.Receipt(d.History[0]).Anchor()); err == nil { // else the first receipt's check says why
 			v.trust = longer // so that the lineage is checked once, and not for each receipt
 		}
-		result.Finding, err = d.Verify(v.check, v.demand)
+		result.Finding, err = d.Verify(func(r *receipt.Receipt) (*receipt.Proved, error) {
+			proved, err := v.check(r)
+			if err == nil {
+				result.add(v.doubtsOf(proved))
+			}
+			return proved, err
+		}, v.demand)
 	}
 	if result.Finding != nil && v.document != nil && v.document.Checksum != result.Checksum {
 		if inside := v.document.Transport; inside != nil && inside.Checksum == result.Checksum {
@@ -87,9 +94,8 @@ func (v dossierVerdict) write(w io.Writer) {
 	if writeDossier(w, v.Finding); v.Inside {
 		fmt.Fprintln(w, "The bill is the transport document inside the file that --file names. The rest of that file is not proved.")
 	}
-	if writeCautions(w, v.Finding); !v.Anchored {
-		fmt.Fprintln(w, noAnchorWarning)
-	}
+	writeCautions(w, v.Finding)
+	v.writeDoubts(w, v.Anchored)
 }
 
 func writeDossier(w io.Writer, f *dossier.Finding) {

@@ -17,6 +17,7 @@ type folderVerdict struct {
 	Anchored bool       `json:"anchored"`
 	Invalid  []verdict  `json:"invalid"`
 	Unjudged []unjudged `json:"no_verdict,omitempty"`
+	doubts
 }
 
 type unjudged struct {
@@ -42,6 +43,8 @@ func (a *app) verifyFolder(cmd *cobra.Command, v *verification, dir string) erro
 			result.Unjudged, firstUnjudged = append(result.Unjudged, unjudged{one.File, one.Error}), cmp.Or(firstUnjudged, one.unjudged)
 		} else if !one.Valid {
 			result.Invalid = append(result.Invalid, one)
+		} else {
+			result.add(one.doubts)
 		}
 		result.Checked++
 		if report(uint64(result.Checked), uint64(len(paths))); cmd.Context().Err() != nil {
@@ -60,9 +63,7 @@ func (a *app) verifyFolder(cmd *cobra.Command, v *verification, dir string) erro
 			fmt.Fprintln(w, one.Error)
 		}
 		fmt.Fprintf(w, "%d of %d receipts are valid.\n", result.Checked-len(result.Invalid)-len(result.Unjudged), result.Checked)
-		if !result.Anchored {
-			fmt.Fprintln(w, noAnchorWarning)
-		}
+		result.writeDoubts(w, result.Anchored)
 	})
 	if err == nil && !result.Valid {
 		err = fmt.Errorf("%d of %d receipts are not valid", len(result.Invalid), result.Checked)

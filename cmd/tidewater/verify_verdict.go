@@ -45,6 +45,7 @@ type provedFacts struct {
 	Signers  []entry.Voter      `json:"signers"`
 	Anchored bool               `json:"anchored"`
 	InExport bool               `json:"in_export,omitempty"`
+	doubts
 
 	Unsettled bool `json:"unsettled,omitempty"` // nothing at hand shows whether a recovery has kept the entry
 
@@ -81,6 +82,7 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
 		Time: p.Time, Clock: p.Clock, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil && !p.KeptByOrder,
 	}
+	f.doubts = v.doubtsOf(p)
 	f.Unsettled = p.Standing == receipt.CannotTell && v.export == nil && (v.anchor == nil || v.anchor.Certificate.Size < f.Size)
 	if event, err := trade.ParseEvent(p.Write); err == nil {
 		if f.For = event.For; event.Op == trade.OpCertify {
@@ -168,7 +170,5 @@ func (v verdict) write(w io.Writer) {
 	} else if v.Member != "" {
 		fmt.Fprintln(w, "A receipt proves a past event, not who holds a bill today. For that, ask with 'tidewater bill show'.")
 	}
-	if !v.Anchored {
-		fmt.Fprintln(w, noAnchorWarning)
-	}
+	v.writeDoubts(w, v.Anchored)
 }

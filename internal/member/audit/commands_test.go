@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
@@ -139,7 +141,12 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 
 	s.write("indented.json", []byte("{\n  \"weight\": 12.0,\n  \"isToOrder\": true,\n  \"transportDocumentReference\": \"TW-1\"\n}"))
 	s.write("changed.json", bytes.Replace(s.read("bill.json"), []byte("12"), []byte("13"), 1))
-	s.run(0, "verify receipts/issue.json $GENESIS --file indented.json", "shipper1", "past event", "No anchor")
+	s.run(0, "verify receipts/issue.json $GENESIS --file indented.json", "shipper1", "past event", "No anchor", "Not checked against later history", "3 voters are an odd number")
+	founding, err := installed.Founding(network.Genesis)
+	s.check(err)
+	if sets := client.StoredTrust(&client.Profile{Dir: network.Profile("auditor1")}, founding).Sets(); len(sets) != 2 {
+		t.Errorf("verify would learn of %d node sets from the profile", len(sets))
+	}
 	s.run(1, "verify receipts/issue.json $GENESIS --file changed.json", "not the document")
 	s.run(2, "verify receipts/issue.json $GENESIS --anchor anchor.json", "consistency proof")
 	s.run(0, "verify receipts/issue.json $GENESIS --anchor anchor.json --proof proof.json --json", `"anchored":true`)
