@@ -27,6 +27,9 @@ type DossierParts struct {
 // is no longer live too, and the finding's verdict is that for a reader who demands nothing.
 // A Ref that has been used gives the dossier as of its first certification.
 func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Dossier, *dossier.Finding, error) {
+	if parts.Certify { // Its reads then serve that write.
+		ctx = Unshown(ctx)
+	}
 	file, err := document.Parse(parts.Document)
 	if err != nil {
 		return nil, nil, errorf(Refused, "invalid", "%v", err)

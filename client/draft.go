@@ -36,7 +36,10 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Saved{Position: r.Position, Time: earlier.Time, Duplicate: true, header: r.Entry, path: r.Path, verifier: c.verifier, certificate: r.Certificate}, nil
+		return &Saved{
+			Position: r.Position, Time: earlier.Time, Duplicate: true, Unstored: c.session.Observe(r.Position+1) != nil,
+			header: r.Entry, path: r.Path, verifier: c.verifier, certificate: r.Certificate,
+		}, nil
 	}
 	roster, now, err := c.rosterAndTime(ctx)
 	if err != nil {
@@ -152,7 +155,7 @@ func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err e
 			return nil, err
 		}
 	}
-	c.Observe(saved.Position)
+	saved.Unstored = c.session.Observe(saved.Position+1) != nil
 	return saved, nil
 }
 

@@ -54,6 +54,9 @@ func (g *gets) get(ctx context.Context, c *Client, q question, keys [][]byte) (*
 	select {
 	case <-shared.done:
 		if all := shared.reply; all != nil {
+			if err := c.show(ctx, all.Position+1); err != nil { // The first caller's read may only have served a write.
+				return nil, err
+			}
 			return &Values{Position: all.Position, Time: all.Time, Values: cloneAll(all.Values[first : first+len(keys)])}, nil
 		} else if shared.timeout != nil && q.deadline != 0 {
 			return nil, new(*shared.timeout)

@@ -57,11 +57,16 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 // certificate, verified. A newSize of 0 means that certificate's. The caller holds the roots, so it
 // checks the proof, with merkle.CheckConsistency.
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
-	if err := c.regainSession(ctx); err != nil {
-		return nil, nil, err
-	}
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.ConsistencyReply, error) {
-		return c.consistency(ctx, order, node, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.minSize()})
+		floor, err := c.floor(ctx)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := c.consistency(ctx, order, node, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: floor})
+		if err != nil || order != c.Order() { // An answer from before an order must not enter the session.
+			return nil, err
+		}
+		return reply, c.show(ctx, reply.Certificate.Size)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -177,9 +182,6 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
 	}
-	if err := c.regainSession(ctx); err != nil {
-		return nil, err
-	}
 	return inOneEra(c, func(order *receipt.Trust) (*Span, error) { return c.span(ctx, order, query, avoid) })
 }
 
@@ -187,7 +189,11 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	if err := c.movePin(ctx, query); err != nil {
 		return nil, err
 	}
-	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.minSize()}
+	floor, err := c.floor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: floor}
 	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
 	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
 	if query.From < page.minSize {
@@ -207,9 +213,12 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	}
 	span.Node = first.from.node.name
 	if query.Member != "" {
-		c.session.Observe(span.Certificate.Size) // no later page is selected by an older roster
+		err = c.show(ctx, span.Certificate.Size) // no later page is selected by an older roster
 	} else if span.Next > query.From {
-		c.session.Observe(span.Next)
+		err = c.show(ctx, span.Next)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if query.MarkLate {
 		if err := c.findLate(ctx, query.Node, span); err != nil {
@@ -261,8 +270,8 @@ func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) 
 }
 
 // Feed yields the entries that query selects, in order, with no gap or repeat, and waits for more. It
-// moves between nodes as they fail, and ends only with ctx, the client, a refusal, or at a loss that
-// the members have accepted, after yielding that error. To resume, start from the last position handled plus one, which a Cursor can store.
+// moves between nodes as they fail, and ends only with ctx, the client, a refusal, RuleUnstored, or at a loss
+// that the members have accepted, after yielding that error. To resume, start from the last position handled plus one, which a Cursor can store.
 // A start past the ledger's end is refused.
 func (c *Client) Feed(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {

@@ -114,12 +114,16 @@ func TestCallsWhileTheProfileHangs(t *testing.T) {
 		t.Error("it knows no new node")
 	}
 	must(c.Write(t.Context(), record(1)))
-	must(c.Get(t.Context(), client.Read{Stale: true}))
+	must(c.Get(client.Unshown(t.Context()), client.Read{Stale: true}))
 	must(c.Receipt(t.Context(), saved.Position))
-	if must(c.Entries(t.Context(), client.Query{From: 1})); c.Position() <= saved.Position {
+	if must(c.Entries(client.Unshown(t.Context()), client.Query{From: 1})); c.Position() <= saved.Position || !saved.Unstored {
 		t.Errorf("the session is at %d, after a write at %d and another", c.Position(), saved.Position)
 	}
 	var all sync.WaitGroup
+	all.Go(func() {
+		_, err := c.Get(briefly(t), client.Read{Stale: true})
+		wantError(t, err, client.NotNow, client.RuleUnstored, false)
+	})
 	for name, call := range map[string]func(context.Context) (any, error){
 		"KeyToRotate": func(ctx context.Context) (any, error) { return c.KeyToRotate(ctx) },
 		"AddProfile":  func(ctx context.Context) (any, error) { return c.AddProfile(ctx, filepath.Join(dir, "server")) },

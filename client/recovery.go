@@ -120,13 +120,16 @@ func inOneEra[T any](c *Client, call func(order *receipt.Trust) (T, error)) (T, 
 	}
 }
 
-// minSize returns the least size that may answer a call which begins now. A node that has not committed the newest order
-// may hold other entries than the base, so it must not answer even a new session.
-func (c *Client) minSize() uint64 {
+// minSize returns the least size that may answer a linearizable read or a call for a receipt. Other calls need floor.
+func (c *Client) minSize() uint64 { return c.pastBase(c.session.MinSize()) }
+
+// pastBase raises a least size past the newest order. A node that has not committed that may hold other entries than
+// the base, so it must not answer even a new session.
+func (c *Client) pastBase(size uint64) uint64 {
 	if o := c.Order().Order(); o != nil && !c.options.NoSession {
-		return max(c.session.MinSize(), o.Base.Size+1)
+		return max(size, o.Base.Size+1)
 	}
-	return c.session.MinSize()
+	return size
 }
 
 // relist is list for a directory that no root entry proves, and that may be of an earlier position than the last.

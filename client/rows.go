@@ -30,21 +30,24 @@ type rowsMatter struct {
 
 // readRows answers the call for rows that matter makes, and moves the session to the answer.
 func (c *Client) readRows(ctx context.Context, read Read, q question, matter func(protocol.Freshness) *rowsMatter) (rowsReply, error) {
-	if read.Stale {
-		if err := c.regainSession(ctx); err != nil {
+	reply, err := inOneEra(c, func(order *receipt.Trust) (rowsReply, error) {
+		fresh, err := c.freshness(ctx, read)
+		if err != nil {
 			return rowsReply{}, err
 		}
-	}
-	reply, err := inOneEra(c, func(order *receipt.Trust) (rowsReply, error) {
 		q.order = order
-		return c.askForRows(ctx, read, q, matter(c.freshness(read)))
+		return c.askForRows(ctx, read, q, matter(fresh))
 	})
-	if err == nil && read.Stale {
-		c.session.Observe(reply.Size)
-	} else if err == nil {
-		c.session.ObserveNewest(reply.Size)
+	if err != nil {
+		return rowsReply{}, err
 	}
-	return reply, err
+	if err := c.show(ctx, reply.Size); err != nil {
+		return rowsReply{}, err
+	}
+	if !read.Stale {
+		c.session.Regained(reply.Size)
+	}
+	return reply, nil
 }
 
 // rowsQuestion returns whom to ask for rows, and until when.

@@ -25,7 +25,7 @@ func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error]
 			}
 			switch {
 			case err != nil:
-				if ResultOf(err) == Refused || isLost(err) || ctx.Err() != nil || !c.sleep(longestPause, ctx.Done()) {
+				if ResultOf(err) == Refused || isLost(err) || hasRule(err, RuleUnstored) || ctx.Err() != nil || !c.sleep(longestPause, ctx.Done()) {
 					yield(nil, err)
 					return
 				}

@@ -88,6 +88,7 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 		return err
 	}
 	options.Timeout, options.Recovered = a.timeout, func(r client.Recovery) { progress("tidewater: %s", describeRecovery(r)) }
+	options.Ephemeral = a.ephemeral
 	c, err := client.Open(dir, options)
 	if missing, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, fs.ErrNotExist) && filepath.Base(missing.Path) == client.GenesisFile {
 		return wrongCall("%s has no genesis yet: run 'tidewater found install genesis.json --as %[1]s'", dir)

@@ -100,7 +100,7 @@ func (a *app) draftSubmitCommand() *cobra.Command {
 		if err := keepReceipt(*receipt, saved.Receipt); err != nil {
 			return err
 		}
-		does, late, err := describeSubmitted(ctx, c, d, saved)
+		does, late, err := describeSubmitted(client.Unshown(ctx), c, d, saved)
 		if err != nil {
 			return savedBut(saved.Position, "what it does could not be read", err)
 		}

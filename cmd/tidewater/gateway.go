@@ -97,6 +97,6 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	defer runtime.KeepAlive(gateway.TuneRuntime())
 	return gateway.New(gateway.Config{
 		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
-		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout, Signed: keys.Signed}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
+		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout, Ephemeral: a.ephemeral, Signed: keys.Signed}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
 	}).Serve(cmd.Context(), listener)
 }

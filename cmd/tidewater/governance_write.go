@@ -46,6 +46,7 @@ func (w *governanceWrite) run(write connectedFunc) runFunc {
 		if err != nil {
 			return err
 		}
+		cmd.SetContext(client.Unshown(cmd.Context()))
 		err = w.app.connectedWith(options, write)(cmd, args)
 		if unsigned, drafted := errors.AsType[*client.Unsigned](err); drafted {
 			return w.keepDraft(cmd, unsigned.Draft)

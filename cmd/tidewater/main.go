@@ -47,11 +47,12 @@ func wrongCall(format string, args ...any) error {
 
 // app holds the flags that every command has.
 type app struct {
-	as      string
-	json    bool
-	timeout time.Duration
-	input   string // a digest of what a write has read from a file
-	printed bool   // standard output has its one JSON value
+	as        string
+	json      bool
+	ephemeral bool // the profile's session is neither read nor stored
+	timeout   time.Duration
+	input     string // a digest of what a write has read from a file
+	printed   bool   // standard output has its one JSON value
 }
 
 func (a *app) commands() []*cobra.Command {
@@ -104,6 +105,7 @@ func (a *app) root() *cobra.Command {
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.as, "as", os.Getenv("TIDEWATER_AS"), "a member's or auditor's profile `folder` (or TIDEWATER_AS)")
+	flags.BoolVar(&a.ephemeral, "ephemeral", false, "neither use nor store the profile's session, so that a stale read may be older than an earlier answer")
 	flags.BoolVar(&a.json, "json", false, "print one JSON value")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for the network's answer")
 	flags.StringVar(&a.input, "input", "", "write only if what is read from files has this `digest`")

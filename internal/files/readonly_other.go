@@ -6,7 +6,12 @@ import "os"
 
 // IsReadOnly tells whether this program may make no file in a folder, which it makes if need be.
 func IsReadOnly(dir string) bool {
-	_ = MakeDir(dir) // If that fails, so does the probe.
+	if err := MakeDir(dir); err != nil {
+		return forbids(err)
+	}
 	probe, err := os.MkdirTemp(dir, "probe-")
-	return err != nil || os.Remove(probe) != nil
+	if err == nil {
+		err = os.Remove(probe)
+	}
+	return forbids(err)
 }

@@ -16,5 +16,5 @@ func IsReadOnly(dir string) bool {
 	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
 		return IsReadOnly(parent)
 	}
-	return err != nil
+	return forbids(err)
 }

@@ -21,12 +21,15 @@ type folder struct {
 	door    *door.Door[errand]
 	largest atomic.Uint64 // at the last visit
 	opened  atomic.Bool   // it has been read
-	used    atomic.Bool   // this program has tried to make its mark
+	covered atomic.Bool   // this program's mark is there, and synced
 	inDoubt atomic.Bool   // a program may have shown a larger size than the folder had at its opening
+	// readOnly says that no program can store anything here, so the folder never tells what they have shown.
+	readOnly atomic.Bool
 
 	// Only visits use these.
 	marks     marks
 	abandoned string // the mark that has raised the doubt
+	unmarked  bool   // the last attempt to make this program's mark has failed
 }
 
 // errand is the work of one visit to the folder.
@@ -57,7 +60,8 @@ func (f *folder) read() error {
 	names, sizes, err := list(f.path)
 	f.largest.Store(slices.Max(sizes))
 	f.abandoned = f.marks.abandoned(names)
-	f.inDoubt.Store(f.abandoned != "" || err != nil || files.IsReadOnly(f.path)) // No earlier program could have left a mark there.
+	f.readOnly.Store(files.IsReadOnly(f.path))
+	f.inDoubt.Store(f.abandoned != "" || err != nil)
 	f.opened.Store(true)
 	return err
 }
@@ -74,29 +78,42 @@ func (f *folder) await(e errand) error {
 }
 
 // visit adds a size if it is new, and removes all but the largest.
-func (f *folder) visit(e errand) (err error) {
+func (f *folder) visit(e errand) error {
 	if e.open {
 		return f.read()
 	}
-	last := f.largest.Load()
-	if e.size > last && os.Rename(f.name(last), f.name(e.size)) != nil {
-		err = errors.Join(files.MakeDir(f.path), os.WriteFile(f.name(e.size), nil, 0o600))
+	if f.readOnly.Load() {
+		e = errand{}
 	}
-	names, sizes, unlisted := list(f.path)
-	if e.size > 0 && err == nil { // Another program may have stored that size, and not yet covered it.
-		defer f.used.Store(true)
-		if err := f.marks.cover(names); err != nil {
-			return err
-		}
+	var unwritten error
+	last := f.largest.Load()
+	if e.leave && f.unmarked {
+		e.size = max(e.size, last)
+	}
+	if e.size > last && os.Rename(f.name(last), f.name(e.size)) != nil {
+		unwritten = errors.Join(files.MakeDir(f.path), os.WriteFile(f.name(e.size), nil, 0o600))
+	}
+	names, sizes, err := list(f.path)
+	if err != nil {
+		return err
 	}
 	largest := slices.Max(sizes)
+	if largest > last { // This program may show that size, even if another has stored it.
+		f.marks.synced = false
+	}
+	if e.size > 0 {
+		err = f.marks.cover(names)
+		f.unmarked = err != nil
+		f.covered.Store(err == nil)
+	}
 	for _, smaller := range sizes[1:] {
 		if smaller < largest {
 			_ = os.Remove(f.name(smaller)) // one that stays does no harm
 		}
 	}
-	f.largest.Store(max(largest, last))
-	if err = errors.Join(err, unlisted); err != nil {
+	if f.largest.Store(max(largest, last)); unwritten != nil && largest < e.size {
+		return unwritten
+	} else if err != nil {
 		return err
 	}
 	if e.regained {
@@ -104,9 +121,15 @@ func (f *folder) visit(e errand) (err error) {
 		f.abandoned = ""
 	}
 	if e.leave {
+		f.covered.Store(false)
 		return f.marks.leave()
 	}
 	return nil
+}
+
+// lacks tells whether a size must be stored, or covered by this program's mark, before it is shown.
+func (f *folder) lacks(size uint64) bool {
+	return size > 0 && !f.readOnly.Load() && (size > f.largest.Load() || !f.covered.Load())
 }
 
 func (f *folder) name(size uint64) string {

@@ -40,7 +40,7 @@ func readAfterAPause(t *testing.T, dir string) {
 		visiting <- struct{}{}
 		return f.visit(e)
 	})
-	go s.Observe(7)
+	go func() { _ = s.Observe(7) }()
 	<-visiting
 	pause := strconv.Itoa(int(door.Patience/time.Second) + 1)
 	if err := exec.CommandContext(t.Context(), "sh", "-c", "kill -STOP $PPID; sleep "+pause+"; kill -CONT $PPID").Run(); err != nil {

@@ -14,7 +14,7 @@ import (
 
 // Session is the largest size that an answer has shown. A certificate, a trusted node or two members' nodes vouch for it. It is
 // in the profile before that answer is given, since the caller may show it to another program at once, or
-// end without closing its client.
+// end without closing its client. A program that cannot store a size leaves no sign of that, so it must not show the answer.
 //
 // The zero Session is a new one that stores nothing. It is safe for concurrent use.
 type Session struct {
@@ -55,13 +55,19 @@ func (s *Session) move(path string, most uint64) error {
 	return err
 }
 
-// InDoubt tells whether a program that did not end well, or could not write, may have shown more than the profile has kept. Only the
-// answer to a linearizable read is then sure not to go back.
-func (s *Session) InDoubt() bool { return s.folder.Load() != nil && s.folder.Load().inDoubt.Load() }
+// Floor is MinSize for a call that any one node may answer. It is not sure if another program may have shown more: one that did not
+// end well, or any if the profile is read-only or cannot be read now. Only the answer to a linearizable read is then sure not to go back.
+func (s *Session) Floor() (size uint64, sure bool) {
+	f := s.folder.Load()
+	if f == nil {
+		return s.seen.Load(), true
+	}
+	sure = f.await(errand{}) == nil && !f.inDoubt.Load() && !f.readOnly.Load()
+	return max(s.seen.Load(), s.folder.Load().largest.Load()), sure
+}
 
-// ObserveNewest is Observe for the answer to a linearizable read. It ends any doubt, once the folder has been read.
-func (s *Session) ObserveNewest(size uint64) {
-	s.Observe(size)
+// Regained takes the size of a linearizable read that has been observed. It ends any doubt, once the folder has been read.
+func (s *Session) Regained(size uint64) {
 	if f := s.folder.Load(); f != nil && f.opened.Load() && f.inDoubt.Load() && f.inDoubt.Swap(false) {
 		_ = f.await(errand{size: size, regained: true}) // If it fails, the next program is in doubt too.
 	}
@@ -79,19 +85,16 @@ func (s *Session) Restart(path string, baseSize uint64) (seen uint64) {
 
 // MinSize returns the least size that may answer a call which begins now.
 func (s *Session) MinSize() uint64 {
-	if s.folder.Load() == nil {
-		return s.seen.Load()
-	}
-	_ = s.folder.Load().await(errand{}) // another program may have shown all that is stored
-	return max(s.seen.Load(), s.folder.Load().largest.Load())
+	size, _ := s.Floor()
+	return size
 }
 
-// Advance moves the session to an answer's size, and refuses an answer that would take it backward.
+// Advance moves the session to an answer's size, and refuses an answer that would take it backward. It does not tell whether the size is stored.
 func (s *Session) Advance(minSize, size uint64) error {
 	if size < minSize {
 		return Behind(minSize, size)
 	}
-	s.Observe(size)
+	_ = s.Observe(size)
 	return nil
 }
 
@@ -100,8 +103,8 @@ func Behind(minSize, size uint64) error {
 	return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
 }
 
-// Observe raises the session to a size, and returns once the folder has it too.
-func (s *Session) Observe(size uint64) { s.Sight(size, size).Keep() }
+// Observe raises the session to a size, and returns once the folder has it too. After an error only this program knows of it.
+func (s *Session) Observe(size uint64) error { return s.Sight(size, size).Keep() }
 
 // Sighting is a size that has been seen, and has yet to enter the session.
 type Sighting struct {
@@ -116,25 +119,23 @@ func (s *Session) Sight(seen, stored uint64) Sighting {
 }
 
 // NeedsDisk tells whether Keep may have to wait.
-func (g Sighting) NeedsDisk() bool {
-	return g.folder != nil && (g.stored > g.folder.largest.Load() || g.stored > 0 && !g.folder.used.Load())
-}
+func (g Sighting) NeedsDisk() bool { return g.folder != nil && g.folder.lacks(g.stored) }
 
 // Keep is the second half. A size from before a Restart does not enter the new session.
-func (g Sighting) Keep() {
+func (g Sighting) Keep() (unstored error) {
 	if g.NeedsDisk() {
-		// A profile that cannot be written must not cost a saved write its receipt, so only Close reports that.
-		_ = g.folder.await(errand{size: g.stored})
+		unstored = g.folder.await(errand{size: g.stored})
 	}
 	s := g.session
 	if s.off || g.seen <= s.seen.Load() {
-		return
+		return unstored
 	}
 	s.moving.Lock()
 	defer s.moving.Unlock()
 	if s.folder.Load() == g.folder {
 		s.seen.Raise(g.seen)
 	}
+	return unstored
 }
 
 // Close syncs the session, and reports whether the profile lacks some of it after a last attempt.

@@ -20,11 +20,18 @@ func sessionIn(t *testing.T, dir string) *Session {
 	return s
 }
 
+func observe(t *testing.T, s *Session, size uint64) {
+	t.Helper()
+	if err := s.Observe(size); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestEveryReadOfAProgramSeesWhatAnotherHasShown(t *testing.T) {
 	dir := t.TempDir()
 	writer, reader := sessionIn(t, dir), sessionIn(t, dir)
 	for size := uint64(1); size <= 500 && !t.Failed(); size++ {
-		writer.Observe(size)
+		observe(t, writer, size)
 		var reads sync.WaitGroup
 		for range 8 {
 			reads.Go(func() {
@@ -45,8 +52,10 @@ func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	s.Observe(7)
-	if s.Observe(8); s.MinSize() != 8 || !errors.Is(s.Close(), door.ErrHangs) {
+	if !errors.Is(s.Observe(7), door.ErrHangs) || !errors.Is(s.Observe(8), door.ErrHangs) {
+		t.Error("a size passes for stored")
+	}
+	if s.MinSize() != 8 || !errors.Is(s.Close(), door.ErrHangs) {
 		t.Errorf("the session is at %d, and closes with %v", s.MinSize(), s.Close())
 	}
 	reader, err := os.Open(pipe)

@@ -64,6 +64,9 @@ func (c *call) run() (answer any, err error) {
 		c.w.Header().Set("Allow", c.route.method)
 		return nil, refuse(http.StatusMethodNotAllowed, "method", "%s takes only %s", c.route.path, c.route.method)
 	}
+	if c.route.writes() {
+		c.ctx = client.Unshown(c.ctx)
+	}
 	c.beginLog()
 	if err := c.permitRoute(); err != nil {
 		return nil, err

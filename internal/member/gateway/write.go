@@ -100,6 +100,7 @@ type Saved struct {
 	Position  uint64             `json:"position"`
 	Time      entry.Time         `json:"time"`
 	Duplicate bool               `json:"duplicate" doc:"An earlier copy had been saved, and this is its receipt."`
+	Unstored  bool               `json:"unstored,omitempty" doc:"The gateway's profile could not store the position. A stale read that does not send it may be older than this write."`
 	Void      bool               `json:"void,omitempty" doc:"This is the repeat of an issue whose bill has been voided since. It stays void."`
 	ID        string             `json:"id,omitempty" doc:"The id of the document or proposal, or the record's key."`
 	Version   uint64             `json:"version,omitempty" doc:"The document's version after this write, unless the write named a reference."`
@@ -113,7 +114,7 @@ type Saved struct {
 }
 
 func savedOf(s *client.Saved, id string, r *receipt.Receipt) *Saved {
-	return &Saved{Position: s.Position, Time: s.Time, Duplicate: s.Duplicate, ID: id, Receipt: r}
+	return &Saved{Position: s.Position, Time: s.Time, Duplicate: s.Duplicate, Unstored: s.Unstored, ID: id, Receipt: r}
 }
 
 // filler is the body of an event. It fills in an action, and returns its file if it has one.

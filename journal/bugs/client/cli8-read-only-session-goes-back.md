@@ -6,11 +6,10 @@
 
 **What happens.** A command writes, and reads position 7. The gateway on that profile then gives a stale read of position 5, with the old value.
 
-**Cause.** `ObserveNewest` ends the doubt for good after one linearizable read, though the profile stays read-only.
-This is close to `unstored-session-goes-back`, which names only full and hung disks. docs/sdk.md partly admits it ("the client's own session").
+**Cause.** One linearizable read ended the doubt for good, though the profile stayed read-only.
 
-**Script.** `run` needs root. `--control` mounts the profile writable, and the gateway answers 503.
+**Fix.** On a read-only profile the doubt never ends, so a linearizable read comes before every stale one. See also [the full disk](unstored-session-goes-back.md).
 
-**Open.** No fix has been tried.
+**Cost.** Such reads take two round trips and need a majority. `--ephemeral` opts out.
 
-**Test.** `scripts/known-issues cli8-read-only-session-goes-back`.
+**Tests.** `TestProgramsOnAReadOnlyProfileNeverGoBack`, and `scripts/known-issues cli8-read-only-session-goes-back`, which needs root.

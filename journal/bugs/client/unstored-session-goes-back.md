@@ -1,4 +1,4 @@
-# A stale read went backward on a profile that could not be written (open if the fault passes)
+# A stale read went backward on a profile that could not be written
 
 **Found by** a reading of the manual, and shown by an independent test of the clients, both by models.
 
@@ -6,14 +6,23 @@
 
 **Cause.** A program that cannot store its session cannot leave a mark either, so the next one took the stored position for all that had been shown.
 
-**Fix.** A profile that is read-only at its opening is in doubt, so one linearizable read comes before any stale one.
+**First fix.** A profile that was read-only at its opening was in doubt, so one linearizable read came before any stale one. That left a disk that is full or failing for one program: the profile then has the same bytes as if that program had never run.
 
-**Test.** `TestASessionThatNoProgramCanStoreIsInDoubt` failed on the old code.
+**An attempt that was dropped.** We put every session in doubt at its opening. But with two of four nodes killed, `record get --stale` on a sound profile gave up with "not now". Every command is a new program, so none could read during an outage.
+Falling back to the stored session when no majority answers would keep the bug just when nodes lag most. An earlier mark does not help if the disk fails from the program's start.
 
-**Cost.** On a read-only profile, a program's first stale read needs a majority.
+**Fix.** The next program cannot know, so the first must not show. A read is "not now" unless its position is stored, which still means a rename under a mark that the program has synced once. No sync was added for a read.
+Withholding had been rejected because a hung disk would hide receipts. So only reads are withheld. A receipt says `Unstored`, and the reads that serve a write are exempt.
 
-**What stays open** (`unstored-session-goes-back`). If the disk was full or failing for one program, the profile has the same bytes as if that program had never run. A linearizable read at every start would cure that, but stale reads would then be of no use without a majority. So would withholding each answer that cannot be stored, but a hung disk would then hide the receipts of saved writes, which an earlier fix has ended. The first program does report its failure.
+Reading the code for this found four more ways back, which are closed too:
 
-**An attempt that was dropped.** No program can be sure that the stored session is current, so we put every session in doubt at its opening. The expected failure then no longer showed.
-But with two of four nodes killed, `record get --stale` on a sound profile gave up with "not now", where it otherwise answers. Every command is a new program, so none could read during an outage.
-Falling back to the stored session when no majority answers would keep the bug just when nodes lag most. An earlier mark does not help if the disk fails from the program's start. Withholding answers was not built.
+- A mark that could not be made was never tried again, so a power cut could undo the rename unnoticed.
+- A program that could not list the folder went by its own position. It now makes a linearizable read first.
+- A program could show a position that another had stored but not covered, and then remove its own mark without a sync.
+- Any error, such as EIO, made a profile pass for read-only, which would now exempt it.
+
+**A mistake on the way.** The wait for a hung disk did not look at the call's deadline, and spun. `TestCallsWhileTheProfileHangs` caught that.
+
+**Tests.** `TestAReadIsShownOnlyOnceItsPositionIsStored` replaces the expected failure. `TestAProfileThatCannotStoreItsSessionWritesButShowsNoRead` runs commands on real nodes.
+
+**What remains.** A read-only profile must still answer, and can store nothing. So a program that can write to that folder, through another mount or later, has a separate session.
