@@ -254,6 +254,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |
 | [The fixes to wrapped documents and vouching, tested briefly](checks/document-fixes-tested.md) | the fixes to wrapped documents and vouching |
 | [Half an hour of mixed faults between regions](checks/half-hour-between-regions.md) | no loss or wrong answer, and 15 late spells |
+| [Six cases that were said to be beyond any fix](checks/limits-of-liars.md) | the arguments for the limits of liars, clones and old keys, of which one is refuted |
 
 ## Measurements
 

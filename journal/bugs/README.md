@@ -28,7 +28,7 @@ Elections, replication, changes of the voters and ledger time.
 - [The lead went to and fro while a needed voter caught up](consensus/lead-to-and-fro.md)
 - [Each new leader began the wait for a leap anew](consensus/leap-wait-begins-anew.md)
 - [The lead went round a site whose line lost its entries](consensus/lossy-site-keeps-lead.md)
-- [One operator that lies can undo saved writes, or fork the ledger (open in an odd set of voters)](consensus/lying-voter.md)
+- [One operator that lies can undo saved writes, or fork the ledger (a limit in an odd set of voters)](consensus/lying-voter.md)
 - [A lying majority could make a follower commit a write that its member never signed](consensus/majority-commits-unsigned-write.md)
 - [Most voters' wrong clocks carry ledger time off](consensus/most-clocks-wrong.md)
 - [A leader left a narrow line late on long links](consensus/narrow-leader-leaves-late.md)
@@ -260,7 +260,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 Data folders, volumes, the platform counter, and whether a node may trust its disk.
 
 - [A late volume behind a bind mount was taken for an empty disk](disks/bound-volume-not-awaited.md)
-- [A clone of a voter beyond a split of the network can fork the ledger (open in an odd set of voters)](disks/clone-beyond-a-split.md)
+- [A clone of a voter beyond a split of the network can fork the ledger (a limit in an odd set of voters)](disks/clone-beyond-a-split.md)
 - [A comparison of logs missed a signature that was still on its way](disks/comparison-misses-late-signature.md)
 - [A start after a failed sync could set the counter back](disks/counter-failed-sync.md)
 - [The counter went on in a file that had lost its name](disks/counter-file-name.md)
@@ -281,7 +281,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [Writes stop for good once a majority's disks are lost or restored](disks/majority-of-disks-lost.md)
 - [A node signed for a copy of its disk that was only in the page cache](disks/moved-disk-not-synced.md)
 - [A volume that had been refused was waited for](disks/refused-volume-is-awaited.md)
-- [A machine that is restored with its counter can lose saved writes (open in an odd set of voters)](disks/restored-with-counter.md)
+- [A machine that is restored with its counter can lose saved writes (a limit in an odd set of voters)](disks/restored-with-counter.md)
 - [`found install` exited 0 and founded no disk in a folder that had run another ledger](disks/second-founding-skips-disk.md)
 - [A node took every file on its state's volume for its state, and later deleted it](disks/state-volume-deletes-other-files.md)
 - [Two nodes could run on one `ledger/`](disks/two-nodes-share-a-part.md)
@@ -358,7 +358,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [An export that had gone on under a replaced order filled no hole](recovery/mend6-export-of-replaced-order-fills-nothing.md)
 - [A plan could not pool the base of an earlier recovery](recovery/mend6-plan-cannot-pool-earlier-base.md)
 - [The manual promised that recovered nodes of two releases work together](recovery/mend6-recovered-mixed-releases-halt.md)
-- [A verifier without the recovery order accepts a void receipt (open)](recovery/void-receipt-without-order.md)
+- [A verifier without the recovery order accepts a void receipt (a limit)](recovery/void-receipt-without-order.md)
 - [After a recovery from buckets alone, entries before an accepted loss cannot be proved](recovery/bucket-lacks-hash-of-lost-range.md)
 - [Past an accepted loss, an idle node's bucket ends just before its snapshot](recovery/idle-bucket-ends-before-snapshot.md)
 - [A profile that had read a dropped fork was not warned unless a client was running](recovery/install-misses-dropped-fork.md)
@@ -492,12 +492,12 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A refusal is late after a failover to a bare majority (open)](client/refusals-after-failover.md)
 - [On a starved machine, calls on detours can time out (open)](client/detours-on-one-core.md)
 - [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
-- [A stale read went backward on a profile that could not be written (open if the fault passes)](client/unstored-session-goes-back.md)
+- [A stale read went backward on a profile that could not be written](client/unstored-session-goes-back.md)
 - [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 - [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
 - [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write](client/core8-cancelled-writes-push-expiry.md)
-- [A running gateway goes back on a read-only profile (open)](client/cli8-read-only-session-goes-back.md)
+- [A running gateway went back on a read-only profile](client/cli8-read-only-session-goes-back.md)
 - [A writer key can hold off its own revocation, and stop its member's other keys](client/core8-fences-block-revocation.md)
 - [One client's timeouts shut a second client of that profile out of a record](client/core8-fences-starve-second-client.md)
 - [After an accepted loss, a checked feed stalls though a majority is up (open)](client/op8-feed-past-loss-never-agrees.md)
@@ -682,7 +682,7 @@ Receipts, the verifiers, exports and the monitor.
 - [`--out` wrote over a salted receipt](audit/record-out-destroys-salt.md)
 - [Renewing a receipt across a fork wrote over it](audit/renewal-destroys-proof-of-fork.md)
 - [Renewing a spoilt receipt destroyed its salt](audit/renewal-destroys-salt.md)
-- [The keys of a retired majority forge receipts that verify from the genesis (open)](audit/retired-keys-forge.md)
+- [The keys of a retired majority forge receipts that verify from the genesis (a limit)](audit/retired-keys-forge.md)
 - [`--salt-from` needed the keys whose loss it is for](audit/salt-from-needs-lost-key.md)
 - [The verifier page had no name for the proof of a card](audit/verifier-lacks-op-85.md)
 - [`verify FOLDER` skipped a linked folder in silence](audit/verify-skips-linked-folder.md)

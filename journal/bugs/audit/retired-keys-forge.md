@@ -1,4 +1,4 @@
-# The keys of a retired majority forge receipts that verify from the genesis (open)
+# The keys of a retired majority forge receipts that verify from the genesis (a limit)
 
 **Known from** the design.
 
@@ -11,3 +11,5 @@ A live retiree erases its key. A dead one cannot, and nothing proves that no cop
 **What it would take.** Keys that cannot leave secure hardware, or keys that change with time and forget their past. The second still leaves a dead node's last key. Neither was built.
 
 **Test.** `TestKeysOfARetiredSetForgeNoReceipt`, in `receipt`, is expected to fail.
+
+[A second reader](../../checks/limits-of-liars.md) has tried to refute the argument, and says what the defaults do.

@@ -15,6 +15,8 @@
 | The old set drops a transition that it has not seen committed. | The liar and the joiners, before their wipe, are a majority of the new set. They may have committed the handover, and writes after it. |
 | A wiped joiner votes, if its counter shows that it has signed nothing. | The counter may have been restored too. Only the operator knows. |
 
+A fifth cure [has since been tried](../../checks/limits-of-liars.md#old-enlistments): followers decline a transition while they hear no sound majority of the new set. It ends this case, but not the one with a single wiped joiner.
+
 **What has changed.** `status` now names the joiners that the change needs, and says to vouch for their counters. On real nodes we followed that advice after the find's halt, and writes went on.
 
 **Tests.** `TestAChangeThatNeedsWipedJoinersSaysHowToEndTheHalt`. The find's script stays as the expected failure.

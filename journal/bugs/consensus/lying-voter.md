@@ -1,4 +1,4 @@
-# One operator that lies can undo saved writes, or fork the ledger (open in an odd set of voters)
+# One operator that lies can undo saved writes, or fork the ledger (a limit in an odd set of voters)
 
 **Known from** the design. Until this test it had only been reasoned.
 
@@ -16,3 +16,5 @@ That is another protocol and another rule for receipts, and 7 voters would then 
 **Test.** `TestOneVoterThatLiesInAnElectionUndoesNoSavedWrite`, in the simulator, is expected to fail. It does not play the lying leader.
 
 **Fixed in 0.4.0 for an even set of voters,** by [marks and proved elections](../../decisions/marks.md). In an odd set it is still the known issue `lying-voter`.
+
+[A second reader](../../checks/limits-of-liars.md) has tried to refute the argument, and says what the defaults do.

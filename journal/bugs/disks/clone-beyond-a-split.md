@@ -1,4 +1,4 @@
-# A clone of a voter beyond a split of the network can fork the ledger (open in an odd set of voters)
+# A clone of a voter beyond a split of the network can fork the ledger (a limit in an odd set of voters)
 
 **Known from** the limits in docs/threats.md and docs/protocol.md, and shown on real processes by a model.
 
@@ -13,3 +13,5 @@ It takes hardware whose keys cannot be copied. A peer that reaches both does tur
 **Test.** `TestKnownIssueACloneOnTheOtherSideOfASplitForksTheLedger` is expected to fail.
 
 **Fixed in 0.4.0 for an even set of voters,** by [marks and proved elections](../../decisions/marks.md). In an odd set it is still the known issue `clone-beyond-a-split`.
+
+[A second reader](../../checks/limits-of-liars.md) has tried to refute the argument, and says what the defaults do.

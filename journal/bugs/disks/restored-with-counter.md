@@ -1,4 +1,4 @@
-# A machine that is restored with its counter can lose saved writes (open in an odd set of voters)
+# A machine that is restored with its counter can lose saved writes (a limit in an odd set of voters)
 
 **Known from** the limits in docs/threats.md and docs/protocol.md, and shown on real processes by a model.
 
@@ -13,3 +13,5 @@ Only a witness outside the image helps: a hardware counter, or n1. Waiting for n
 **Test.** `TestKnownIssueAMachineThatIsRestoredWithItsCounterLosesAWrite` is expected to fail.
 
 **Fixed in 0.4.0 for an even set of voters,** by [marks and proved elections](../../decisions/marks.md). In an odd set it is still the known issue `restored-with-counter`.
+
+[A second reader](../../checks/limits-of-liars.md) has tried to refute the argument, and says what the defaults do.

@@ -1,4 +1,4 @@
-# A verifier without the recovery order accepts a void receipt (open)
+# A verifier without the recovery order accepts a void receipt (a limit)
 
 **Found by** the design of recovery, and again by an independent test of dossiers, by a model.
 
@@ -9,3 +9,5 @@
 **What limits it.** Whoever asks a node learns of the order. Good title needs a fresh certification, so a void receipt alone gives none.
 
 **Test.** It is an expected failure in `receipt/order_test.go`.
+
+[A second reader](../../checks/limits-of-liars.md) has tried to refute the argument, and says what the defaults do.
