@@ -16,8 +16,8 @@ import (
 //   - Numbers are normalized. The Document of an issue is the number alone, or empty to take File's.
 //   - Unless HasVersion or Ref is set, the client reads the present version, or draws a reference.
 //   - File gives the Commitment. An MT700 or MT707 also gives a credit's Expiry and Cap, and refuses others.
-//   - The version that it names gives the Surrenderer, the Holder to which an offer passes the bill, and an amendment's Cap and Expiry if they are 0.
-//   - The state gives the Bills of an honour or withdrawal, and the version of a presented bill if it is 0.
+//   - The version that it names gives the Surrenderer, the Outcome, the parties of a return, the Holder to which an offer passes the bill, and an amendment's Cap and Expiry if they are 0.
+//   - The state gives the Bills of an event of a drawing, the Payees, and the version of a presented or merged bill if it is 0.
 //   - The state gives the Claim of a certificate, if it is the zero one.
 //   - An empty Drawing is a new number for a presentation, and otherwise the one drawing that fits.
 //
@@ -32,6 +32,7 @@ type Action struct {
 	File       *document.Document
 	Amount     Amount       // of an amendment, in place of its Cap
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
+	NewBills   []NewBill    // of a replacement: the terms for each of File.Files, whose own File is not read
 	// ForApproval files the event, whether or not the member demands approval. This key alone then never saves it.
 	ForApproval bool
 
@@ -39,6 +40,8 @@ type Action struct {
 	Blank  bool // an issue or an endorsement to bearer; see InBlank
 	// PossessionOnly lets an offer be made, or taken, though its recipient does not get the title.
 	PossessionOnly bool
+	// KeepsNumber lets a bill that has been paid for be made void: it will be issued again only under its own number.
+	KeepsNumber bool
 }
 
 // Done is an action that has been saved.
@@ -49,7 +52,9 @@ type Done struct {
 	Late  bool        // an event of a drawing that was presented after its credit's expiry
 	// File is what the event commits to: the action's, or the transport document inside an issuance request.
 	File *document.Document
-	salt []byte
+	// Issues has, for a replacement that came with its files, each new bill as if it had been issued alone. Their receipts hold the salts.
+	Issues []*Done
+	salt   []byte
 }
 
 // Receipt returns the action's receipt. If the action had a File, the receipt holds its salt, which no
@@ -121,6 +126,9 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 	})
 	if err != nil {
 		return nil, &ActionError{Err: err, Again: a}
+	}
+	for _, issue := range done.Issues {
+		issue.Saved = done.Saved
 	}
 	return done, nil
 }

@@ -28,6 +28,7 @@ type actionLedger interface {
 	Bill(ctx context.Context, read Read, id string) (*Bill, error)
 	Credit(ctx context.Context, read Read, id string) (*Credit, error)
 	Drawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error)
+	Genesis() *governance.Genesis
 	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
 	Instruction(ctx context.Context, read Read, id string) (*Instruction, error)
 	Roster(ctx context.Context, read Read) (*governance.Roster, error)
@@ -68,7 +69,7 @@ func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ 
 	}
 	done := &Done{Event: a.Event}
 	e := &done.Event
-	if e.Document = id; a.File != nil {
+	if e.Document = id; a.File != nil && a.Op != trade.OpReplace {
 		if done.File, err = s.committedFile(ctx, a, id); err != nil {
 			return nil, unread(a, err)
 		}
@@ -92,10 +93,7 @@ func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ 
 		err = s.actOnInstruction(ctx, a, done)
 	default:
 		guessed := trade.ActsOnDrawing(e.Op) && !isNew && e.Drawing == ""
-		if err = notYet(s.fill(ctx, a, done, isNew)); err == nil {
-			done.Saved, err = s.send(ctx, a, e)
-		}
-		if guessed {
+		if err = s.fillAndSend(ctx, a, done, isNew); guessed {
 			err = unsettled(a, err)
 		}
 	}
@@ -130,6 +128,8 @@ func (s actionSaver) fill(ctx context.Context, a *Action, done *Done, isNew bool
 	switch e := &done.Event; {
 	case trade.ActsOnDrawing(e.Op):
 		return s.fillDrawing(ctx, a, done, isNew)
+	case e.Op == trade.OpReplace:
+		return s.fillReplacement(ctx, a, done)
 	case e.Op == trade.OpIssueCredit:
 		return s.fillCreditIssue(ctx, a, e)
 	case e.Ref != "", e.Op == trade.OpPutRecord:
@@ -148,7 +148,7 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 		return "", errBothBases
 	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
 		return "", errNoFile
-	case a.File != nil && a.File.Parts != nil && a.Op != trade.OpPresent && a.Op != trade.OpApprove:
+	case a.File != nil && a.File.Parts != nil && a.Op != trade.OpPresent && a.Op != trade.OpApprove && a.Op != trade.OpReplace:
 		return "", document.ErrSeveral
 	case a.Op == trade.OpEndorse && a.Endorsee.IsZero() != a.Blank:
 		return "", errEndorseeOrBlank

@@ -57,11 +57,10 @@ func (c *Client) matchIssue(file *document.Document, issue *receipt.Receipt) (*p
 	if err != nil {
 		return nil, errorf(Refused, "invalid", "the receipt is not valid: %v", err)
 	}
-	event, err := trade.ParseEvent(proved.Write)
-	if err != nil || event.Op != trade.OpIssueBill {
+	if op := proved.Write.Op; op != trade.OpIssueBill && op != trade.OpReplace {
 		return nil, errorf(WrongCall, "not-compared", "the receipt is valid, but is not for the issue of a bill")
 	}
-	matched, err := file.Match(proved.Write, issue.Salt)
+	event, matched, err := file.MatchIssue(proved.Write, issue.Salt)
 	if errors.Is(err, document.ErrNotCompared) {
 		return nil, errorf(WrongCall, "not-compared", "%v", err)
 	} else if matched == nil {
@@ -93,8 +92,7 @@ func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Even
 	if e.Offer.Endorse && a.PossessionOnly {
 		return errorf(WrongCall, trade.RuleMalformed, "an offer either endorses its bill, or passes possession only")
 	}
-	answersSurrender := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
-	lacksParty := answersSurrender || (e.Op == trade.OpTake || e.Op == trade.OpPaid) && e.Holder.IsZero()
+	lacksParty := lacksFromBill(e)
 	mayStrand := !a.PossessionOnly && (e.Op == trade.OpTake || e.Op == trade.OpOffer && !e.Offer.Endorse)
 	if a.HasVersion && !lacksParty && !mayStrand {
 		return nil
@@ -112,12 +110,47 @@ func (s actionSaver) fillBillEvent(ctx context.Context, a *Action, e *trade.Even
 	if err != nil || !lacksParty {
 		return err
 	}
-	if answersSurrender {
-		e.Surrenderer = bill.Holder.Member
-	} else if e.Op == trade.OpPaid || !bill.Offer.AgainstPayment {
-		e.Holder = cmp.Or(bill.Offer.To, bill.Holder) // With no offer, any party lets the rules say so.
+	asked := *e
+	if takeFromBill(e, &bill.Bill); e.Version == bill.Version {
+		if err := s.fitVersion(ctx, e); err != nil {
+			return err
+		}
+		return s.checkPaymentsStay(a, e, bill)
 	}
-	return s.timeline.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer, e.Holder = first.Surrenderer, first.Holder })
+	return s.timeline.ifRepeated(ctx, e, &bill.History, func(first trade.Event) {
+		e.Surrenderer, e.Outcome = cmp.Or(asked.Surrenderer, first.Surrenderer), cmp.Or(asked.Outcome, first.Outcome)
+		e.Holder, e.Endorsee, e.Named = first.Holder, first.Endorsee, first.Named
+	})
+}
+
+// lacksFromBill tells whether an event leaves out something that its bill must supply.
+func lacksFromBill(e *trade.Event) bool {
+	switch e.Op {
+	case trade.OpAcceptSurrender:
+		return e.Surrenderer == "" || e.Outcome == 0
+	case trade.OpRejectSurrender:
+		return e.Surrenderer == ""
+	case trade.OpTake, trade.OpPaid, trade.OpReturn:
+		return e.Holder.IsZero()
+	}
+	return false
+}
+
+func takeFromBill(e *trade.Event, bill *trade.Bill) {
+	switch e.Op {
+	case trade.OpAcceptSurrender:
+		if e.Surrenderer = cmp.Or(e.Surrenderer, bill.Holder.Member); e.Version == bill.Version {
+			e.Outcome = cmp.Or(e.Outcome, bill.State.OnceAccepted())
+		}
+	case trade.OpRejectSurrender:
+		e.Surrenderer = bill.Holder.Member
+	case trade.OpReturn:
+		e.Holder, e.Endorsee, e.Named = bill.ReturnTo.Holder, bill.ReturnTo.Endorsee, bill.ReturnTo.Named
+	default:
+		if e.Op == trade.OpPaid || !bill.Offer.AgainstPayment {
+			e.Holder = cmp.Or(bill.Offer.To, bill.Holder) // With no offer, any party lets the rules say so.
+		}
+	}
 }
 
 // Transfer gives a bill to a new holder.
@@ -155,7 +188,7 @@ func (c *Client) SurrenderForPaper(ctx context.Context, id string, options ...Op
 	return c.doEvent(ctx, trade.OpSurrenderForPaper, id, options)
 }
 
-// AcceptSurrender makes a surrendered bill accomplished, void or on paper.
+// AcceptSurrender makes a surrendered bill accomplished, void or on paper. To make one void that has been paid for takes KeepsNumber.
 func (c *Client) AcceptSurrender(ctx context.Context, id string, options ...Option) (*Done, error) {
 	return c.doEvent(ctx, trade.OpAcceptSurrender, id, options)
 }

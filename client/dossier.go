@@ -150,7 +150,7 @@ func (r timelineReader) historyOfDocument(ctx context.Context, bill *Bill, versi
 			return nil, err
 		}
 		for _, e := range events {
-			if history = append(history, dossier.ProofOf(e.Receipt)); e.Write.Op != trade.OpIssueBill {
+			if history = append(history, dossier.ProofOf(e.Receipt)); !e.issues(bill.ID) {
 				continue
 			} else if commitsToIt(e) {
 				slices.Reverse(history)

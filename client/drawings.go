@@ -44,7 +44,7 @@ func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, 
 	return page, nil
 }
 
-// fillDrawing completes an event of a drawing that exists. Its bills and its share never change.
+// fillDrawing completes an event of a drawing that exists. Its share never changes.
 func (s actionSaver) fillDrawing(ctx context.Context, a *Action, done *Done, isNew bool) (err error) {
 	e := &done.Event
 	if e.Drawing == "" && !isNew {
@@ -59,7 +59,7 @@ func (s actionSaver) fillDrawing(ctx context.Context, a *Action, done *Done, isN
 		}
 	}
 	a.Drawing = e.Drawing
-	rows, err := s.ledger.Get(ctx, Read{}, trade.DrawingKey(e.Document, e.Drawing))
+	rows, err := s.ledger.Get(ctx, Read{}, trade.DrawingKey(e.Document, e.Drawing), trade.CreditKey(e.Document))
 	if err != nil {
 		return err
 	}
@@ -73,10 +73,8 @@ func (s actionSaver) fillDrawing(ctx context.Context, a *Action, done *Done, isN
 	if a.Expected != nil && *a.Expected != drawing.Share {
 		return errorf(Refused, RuleWrongAmount, "the amount expected is %v of the credit's original amount, but %s", *a.Expected, drawing.Summary())
 	}
-	if done.Late = drawing.Late; e.Op == trade.OpHonour || e.Op == trade.OpWithdraw {
-		e.Bills = drawing.Bills
-	}
-	return nil
+	done.Late = drawing.Late
+	return s.fillBillsOf(ctx, e, &drawing, rows.Values[1], isNew)
 }
 
 // onlyDrawing returns the number of the drawing that an event must mean: the credit's only one, or the
@@ -123,6 +121,8 @@ func canFollow(op entry.Op, member string, d *trade.Drawing) bool {
 	switch op {
 	case trade.OpSettle:
 		return d.State == trade.Honoured
+	case trade.OpKeep:
+		return d.HeldBy == member
 	case trade.OpRefuse:
 		return d.Live() && !slices.Contains(d.RefusedBy, member)
 	case trade.OpReimburse, trade.OpDispute:
@@ -136,7 +136,8 @@ func (c *Client) doToDrawing(ctx context.Context, op entry.Op, credit, drawing s
 	return c.Do(ctx, Action{Event: trade.Event{Op: op, Document: credit, Drawing: drawing}, File: file}, options...)
 }
 
-// Honour takes up a drawing, also one that was refused, and makes this bank the holder of its bills.
+// Honour takes up a drawing, also one that was refused, and makes this bank the holder of its bills. Unless this bank
+// is the issuer, they stay locked until that reimburses, or until Keep.
 // Pass ForShare to be sure of the amount.
 func (c *Client) Honour(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpHonour, credit, drawing, nil, options)
@@ -157,7 +158,8 @@ func (c *Client) SettleDrawing(ctx context.Context, credit, drawing string, opti
 	return c.doToDrawing(ctx, trade.OpSettle, credit, drawing, nil, options)
 }
 
-// Reimburse records that this bank, the issuer or the confirmer, has repaid the bank that honoured a drawing.
+// Reimburse records that this bank, the issuer or the confirmer, repays the bank that honoured a drawing, and makes it the holder
+// of the bills that are still locked. Write it before you pay: it is refused if they have been kept, unless it is WithoutBills.
 func (c *Client) Reimburse(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpReimburse, credit, drawing, nil, options)
 }

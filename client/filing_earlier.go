@@ -82,8 +82,8 @@ func (s actionSaver) checkEarlierClaims(ctx context.Context, e trade.Event) erro
 	keys := [][]byte{s.filedKey(e)}
 	var past trade.Bill
 	for _, event := range events {
-		if event.Details.Op == trade.OpIssueBill {
-			past = trade.Bill{}
+		if event.issues(bill.ID) {
+			past = trade.Bill{ID: bill.ID}
 		}
 		if past.Follow(event.Member, event.Time, event.Write) == nil { // which fails from a lost event on
 			e.Claim = past.Claim()

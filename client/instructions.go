@@ -167,6 +167,9 @@ func (s actionSaver) checkApproval(e *trade.Event, saved *Saved, version uint64)
 
 // matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.
 func (d *Done) matchFile(secret []byte) error {
+	if d.Event.Op == trade.OpReplace {
+		return d.matchNewBills(secret)
+	}
 	files := []*document.Document{d.File}
 	if d.File.Request && d.Event.Op == trade.OpIssueBill {
 		files = append(files, d.File.Transport)

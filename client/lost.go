@@ -18,8 +18,8 @@ func isLost(err error) bool {
 // survivingIssues returns a bill's issues, and whether that is sure to be all. The members may have accepted the loss of one.
 func (r timelineReader) survivingIssues(ctx context.Context, bill *Bill) (issues []Event, whole bool, err error) {
 	latest, err := r.eventAt(ctx, trade.KindBill, bill.ID, trade.Mark{Position: bill.IssuedAt}, false)
-	if err == nil && latest.Write.Op == trade.OpIssueBill && latest.Write.Version == 0 {
-		return []Event{latest}, true, nil
+	if err == nil && latest.issues(bill.ID) && latest.asIssueOf(bill.ID).Write.Version == 0 {
+		return []Event{latest.asIssueOf(bill.ID)}, true, nil
 	} else if err != nil && !isLost(err) {
 		return nil, false, err
 	}
@@ -33,5 +33,10 @@ func (r timelineReader) survivingIssues(ctx context.Context, bill *Bill) (issues
 	if err != nil && !isLost(err) {
 		return nil, false, err
 	}
-	return slices.DeleteFunc(events, func(e Event) bool { return e.Receipt == nil || e.Write.Op != trade.OpIssueBill }), err == nil, nil
+	for _, e := range events {
+		if e.issues(bill.ID) { // which one that is lost does not
+			issues = append(issues, e.asIssueOf(bill.ID))
+		}
+	}
+	return issues, err == nil, nil
 }

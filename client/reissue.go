@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// firstVoidVersion is that of a bill after its issue, a surrender and the acceptance of that.
-	firstVoidVersion = 3
+	// firstVoidVersion is that of a bill after its issue and a return.
+	firstVoidVersion = 2
 	// noVersion is what the repeats of an issue remember if the first of them found its document void.
 	noVersion = math.MaxUint64
 )

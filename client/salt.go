@@ -18,11 +18,12 @@ func (c *Client) SaltedReceipt(ctx context.Context, position uint64, file *docum
 	} else if err != nil {
 		return nil, nil, errorf(Refused, "invalid", "the entry at position %d is no write that this release knows", position)
 	}
-	done := Done{Event: saved.Details, File: file}
-	if done.matchFile(c.profile.SaltSecret) != nil {
-		return nil, nil, errorf(Refused, RuleWrongDocument, "the write at position %d commits to another document, or was made without this profile's salt secret", position)
+	for _, event := range append(saved.Details.Issues(), saved.Details) { // The file may be one new bill of a replacement.
+		if done := (Done{Event: event, File: file}); done.matchFile(c.profile.SaltSecret) == nil && done.salt != nil {
+			salted := *proof
+			salted.Salt = done.salt
+			return &salted, &saved.Details, nil
+		}
 	}
-	salted := *proof
-	salted.Salt = done.salt
-	return &salted, &done.Event, nil
+	return nil, nil, errorf(Refused, RuleWrongDocument, "the write at position %d commits to another document, or was made without this profile's salt secret", position)
 }

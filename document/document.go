@@ -170,6 +170,9 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 		event.Commitment = event.Claim.Commitment
 	}
 	switch {
+	case err == nil && event.Op == trade.OpReplace:
+		_, matched, err := d.MatchIssue(w, salt)
+		return matched, err
 	case certifies && event.Claim.Version == 0:
 		return nil, fmt.Errorf("%w, since the entry certifies that there was no such bill", ErrNotCompared)
 	case certifies && len(salt) != sha256.Size:

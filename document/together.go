@@ -27,7 +27,7 @@ const (
 )
 
 // ErrSeveral means that several files were given to an event that commits to one. A bill with two documents could be sold twice.
-var ErrSeveral = errors.New("only a presentation takes several files")
+var ErrSeveral = errors.New("only a presentation or a replacement takes several files")
 
 // Together returns the one document that stands for a presentation's files, in whatever order they come. That of one file is the file itself,
 // and that of none is nil.

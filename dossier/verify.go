@@ -22,6 +22,9 @@ type Finding struct {
 	Bill     string            `json:"bill"`
 	Checksum document.Checksum `json:"checksum"`
 	History  []Event           `json:"history"`
+	// Replaces are the bills in whose place it was issued, and ReplacedBy those that have taken its own.
+	Replaces   []string `json:"replaces,omitempty"`
+	ReplacedBy []string `json:"replaced_by,omitempty"`
 
 	// The Claim is the document's state at Time, which is that of the certification, or else of the last event.
 	trade.Claim
@@ -56,13 +59,13 @@ func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), 
 		if last, err = check(d.Receipt(proof)); err != nil {
 			return nil, fmt.Errorf("the receipt for position %d: %w", proof.Position, err)
 		}
-		if err := f.add(&bill, last); err != nil {
-			return nil, fmt.Errorf("%w at position %d: %w", ErrHistory, proof.Position, err)
-		}
 		if i == 0 {
-			if err := f.match(d, last.Write); err != nil {
+			if bill.ID, err = f.match(d, last.Write); err != nil {
 				return nil, err
 			}
+		}
+		if err := f.add(&bill, last); err != nil {
+			return nil, fmt.Errorf("%w at position %d: %w", ErrHistory, proof.Position, err)
 		}
 	}
 	if d.Certification != nil {
@@ -105,21 +108,34 @@ func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {
 	event, _ := trade.ParseEvent(p.Write) // Follow has parsed it
 	f.Ledger, f.Bill, f.Claim, f.Time, f.Position = p.Ledger, bill.ID, bill.Claim(), p.Time, p.Position
 	f.History = append(f.History, Event{p.Position, p.Time, p.Member, trade.Describe(p.Write), event.Approval, bill.Holder})
+	if bill.State == trade.Replaced {
+		for _, successor := range event.Issued {
+			f.ReplacedBy = append(f.ReplacedBy, successor.ID)
+		}
+		return nil
+	}
+	for _, old := range event.Replaced() {
+		f.Replaces = append(f.Replaces, old.ID)
+	}
 	return nil
 }
 
-// match takes no issuance request for the document inside it, since a sender could put any fields around that.
-func (f *Finding) match(d *Dossier, issue entry.Write) error {
+// match returns the bill as which a write issues the dossier's document. It takes no issuance request for the document
+// inside it, since a sender could put any fields around that.
+func (f *Finding) match(d *Dossier, w entry.Write) (id string, _ error) {
+	if w.Op != trade.OpIssueBill && w.Op != trade.OpReplace {
+		return "", fmt.Errorf("%w: a document's history has one issue, which comes first, and this is to %s", ErrHistory, trade.Describe(w))
+	}
 	file, err := document.Parse(d.Document)
 	if err != nil {
-		return fmt.Errorf("%w: %w", document.ErrMismatch, err)
+		return "", fmt.Errorf("%w: %w", document.ErrMismatch, err)
 	}
-	matched, err := file.Match(issue, d.Salt)
+	issue, matched, err := file.MatchIssue(w, d.Salt)
 	if err == nil && matched != file {
-		return document.ErrWrapped
+		return "", document.ErrWrapped
 	}
 	f.Checksum = file.Checksum
-	return err
+	return issue.Document, err
 }
 
 // certify takes a certification, which is of a number. That may have passed to another document.

@@ -16,7 +16,7 @@ type Claim struct {
 	Straight   bool       `json:"straight"`
 	Named      bool       `json:"named"`
 	Pledged    bool       `json:"pledged"`
-	Credit     string     `json:"credit,omitempty"` // with Drawing, the live drawing that locks it
+	Credit     string     `json:"credit,omitempty"` // with Drawing, the drawing that locks it
 	Drawing    string     `json:"drawing,omitempty"`
 	Commitment Commitment `json:"commitment"`
 	Offer      Offer      `json:"offer,omitzero"` // which has lapsed if the entry is dated after its Until
@@ -51,7 +51,7 @@ func readClaim(r *entry.Reader) (c Claim) {
 	if c.Version = r.Uint(); c.Version == 0 {
 		return c
 	}
-	c.State = BillState(r.Below(uint64(OnPaper) + 1))
+	c.State = BillState(r.Below(uint64(Replaced) + 1))
 	var offered bool
 	unpackFlags(r, &c.Straight, &c.Named, &c.Pledged, &offered)
 	if c.Holder, c.Endorsee = readParty(r), readParty(r); c.State == 0 || c.Holder.IsZero() {

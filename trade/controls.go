@@ -51,6 +51,9 @@ func (e *Event) guardedAs() []string {
 	if counts&asSurrender != 0 {
 		names = append(names, EventName(OpSurrender))
 	}
+	if counts&asIssueAndAccept != 0 {
+		names = append(names, EventName(OpIssueBill), EventName(OpAcceptSurrender))
+	}
 	return names
 }
 

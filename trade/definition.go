@@ -56,6 +56,7 @@ const (
 	asTransfer
 	asTransferIfBills
 	asSurrender
+	asIssueAndAccept
 	coveredByTransfers
 )
 
@@ -103,7 +104,7 @@ func (d *definition) check() error {
 		needs(d.since.stated, "first version"),
 		needs(d.traits&(onVersion|onRef) != 0, "version or reference to build on"),
 		needs(d.rule.apply != nil, "rule"),
-		needs(d.rule.bill != nil || d.kind != KindBill && d.fields&hasBills == 0, "rule for its bills"),
+		needs(d.rule.bill != nil || d.kind != KindBill && d.fields&(hasBills|mayAddBills) == 0, "rule for its bills"),
 		needs(d.approval != 0, "names for approval"),
 		needs(d.parties != 0, "parties"),
 		needs(d.description != "" && knowsAllWords(d.description), "description in known words"),

@@ -74,6 +74,12 @@ func (e *Event) words(name string) (_ string, known bool) {
 		return either(e.ForAmendment, "amendment", "delivery"), true
 	case "surrenderer":
 		return e.Surrenderer, true
+	case "outcome":
+		return either(e.Outcome == 0, "", ", which makes it "+e.Outcome.String()), true
+	case "replacement":
+		return e.describeReplacement(), true
+	case "restored":
+		return e.describeReturn(), true
 	case "claim":
 		return e.Claim.Summary(e.Document), true
 	case "offer":
@@ -90,7 +96,7 @@ func (e *Event) words(name string) (_ string, known bool) {
 	case "share":
 		return e.Share.String(), true
 	case "bills":
-		return describeBills(e.Bills), true
+		return describeBills(e.Bills) + either(e.WithoutBills, ", without its bills, which have been kept", ""), true
 	case "filed":
 		return describeFiled(e.Filed), true
 	case "record":

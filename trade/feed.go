@@ -33,6 +33,9 @@ func (e *Event) eachMentioned(visit func(member string)) {
 	for _, bill := range e.Bills {
 		eachNamed(visit, Issuer(bill.ID))
 	}
+	for i := range e.Issued {
+		eachNamed(visit, e.Issued[i].Holder.Member, e.Issued[i].Endorsee.Member)
+	}
 }
 
 func (p *CreditParties) eachParty(visit func(member string)) {

@@ -66,7 +66,7 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 		return
 	}
 	visit(appendKey(scratch[:0], op.kind, w.Document))
-	if op.fields&hasDrawing == 0 && (w.Ref == "" || op.kind == KindRecord) {
+	if op.fields&(hasDrawing|hasBills) == 0 && (w.Ref == "" || op.kind == KindRecord) {
 		return
 	}
 	e, err := ParseEvent(w)
@@ -78,6 +78,9 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 	}
 	for _, bill := range e.Bills {
 		visit(appendKey(scratch[:0], KindBill, bill.ID))
+	}
+	for i := range e.Issued {
+		visit(appendKey(scratch[:0], KindBill, e.Issued[i].ID))
 	}
 	if e.For != "" && w.Ref != "" {
 		visit(rules.AppendReferenceKey(scratch[:0], e.For, w.Ref))

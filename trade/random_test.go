@@ -31,7 +31,7 @@ var (
 // opsExcept returns the ops of versions 1 to 3, whose frozen digests depend on this list.
 func opsExcept(omitted ...entry.Op) (ops []entry.Op) {
 	for op := range entry.FirstGovernanceOp {
-		released := op <= trade.OpCertify || trade.OpIssueCredit <= op && op <= trade.OpPutRecord
+		released := op <= trade.OpCertify || trade.OpIssueCredit <= op && op <= trade.OpDispute || op == trade.OpPutRecord
 		if released && trade.KindOf(op) != 0 && !slices.Contains(omitted, op) {
 			ops = append(ops, op)
 		}

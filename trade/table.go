@@ -55,15 +55,27 @@ func table() map[entry.Op]definition {
 		},
 		OpAcceptSurrender: {
 			kind: KindBill, name: "accept", since: everyVersion, rule: onBill((*step).acceptSurrender), approval: ownName, parties: ofBill,
-			fields: hasSurrenderer, traits: onVersion | afterLeaving | byIssuer,
-			description: "accept the surrender of {subject} by {surrenderer}",
-			help:        "Accept the surrender of your bill, which makes it accomplished, void or on-paper", operation: "acceptSurrender", input: NoInput,
+			fields: hasSurrenderer | mayAddOutcome, traits: onVersion | afterLeaving | byIssuer,
+			description: "accept the surrender of {subject} by {surrenderer}{outcome}",
+			help:        "Accept the surrender of your bill, which makes it accomplished, void or on-paper", operation: "acceptSurrender", input: OwnInput,
 		},
 		OpRejectSurrender: {
 			kind: KindBill, name: "reject", since: everyVersion, rule: onBill((*step).rejectSurrender), approval: ownName, parties: ofBill,
 			fields: hasSurrenderer, traits: onVersion | afterLeaving | byIssuer,
 			description: "reject the surrender of {subject} by {surrenderer}",
 			help:        "Reject the surrender of your bill, which makes it active again", operation: "rejectSurrender", input: NoInput,
+		},
+		OpReplace: {
+			kind: KindBill, name: "replace", since: from(governance.Replacement), rule: rule{apply: (*step).applyReplacement, bill: (*step).replace}, approval: asIssueAndAccept, parties: thoseNamed,
+			fields: hasBills | hasIssued, traits: onVersion | byIssuer | byCarrier,
+			description: "replace {replacement}",
+			help:        "Split, merge or switch your bills that are surrendered for amendment: end them, and issue new numbers in one write", operation: "replaceBills", input: OwnInput,
+		},
+		OpReturn: {
+			kind: KindBill, name: "return", since: from(governance.Returns), rule: inHand((*step).handBack), approval: asTransfer, parties: ofBill,
+			fields: mayHaveHolder | hasEndorsee | hasNamed, traits: onVersion | afterLeaving | mayNameLeaver,
+			description: "return {subject} to {restored}",
+			help:        "Hand back a bill that you have just been given or issued, and did not ask for", operation: "returnBill", input: NoInput,
 		},
 		OpNoteBill: {
 			kind: KindBill, name: "note", since: everyVersion, rule: onBill((*step).noteBill), approval: ownName, parties: ofBill,
@@ -179,7 +191,7 @@ func table() map[entry.Op]definition {
 		},
 		OpHonour: {
 			kind: KindCredit, name: "honour", since: everyVersion, rule: onDrawing((*step).honour, (*step).takeUp), approval: ownName, parties: ofCredit | ofBill,
-			fields: hasDrawing | hasBills, traits: onRef | finishes | byBank,
+			fields: hasDrawing | hasBills | mayAddPayees, traits: onRef | finishes | byBank,
 			description: "honour {subject}{bills}",
 			help:        "Take up a drawing, or waive its discrepancies, and become the holder of its bills", operation: "honourDrawing", input: OwnInput,
 		},
@@ -202,10 +214,16 @@ func table() map[entry.Op]definition {
 			help:        "Record that you have paid a drawing that you honoured", operation: "settleDrawing", input: NoInput,
 		},
 		OpReimburse: {
-			kind: KindCredit, name: "reimburse", since: from(governance.StrictTrade), rule: onDrawing((*step).reimburse, nil), approval: ownName, parties: ofCredit,
-			fields: hasDrawing, traits: onRef | afterLeaving | byBank | followsHonour,
-			description: "reimburse {subject}",
-			help:        "Record that you have repaid the bank that honoured a drawing", operation: "reimburseDrawing", input: NoInput,
+			kind: KindCredit, name: "reimburse", since: from(governance.StrictTrade), rule: onDrawing((*step).reimburse, (*step).forward), approval: ownName, parties: ofCredit | ofBill,
+			fields: hasDrawing | mayAddBills, traits: onRef | afterLeaving | byBank | followsHonour,
+			description: "reimburse {subject}{bills}",
+			help:        "Record that you repay the bank that honoured a drawing, and become the holder of its bills", operation: "reimburseDrawing", input: OwnInput,
+		},
+		OpKeep: {
+			kind: KindCredit, name: "keep", since: from(governance.Reimbursement), rule: onDrawing((*step).keep, (*step).unlock), approval: ownName, parties: ofCredit | ofBill,
+			fields: hasDrawing | hasBills, traits: onRef | afterLeaving | byBank | followsHonour,
+			description: "keep and unlock the bills of {subject}{bills}",
+			help:        "Unlock the bills that you have paid for, once the issuer has disputed or been silent for 14 days", operation: "keepBills", input: NoInput,
 		},
 		OpDispute: {
 			kind: KindCredit, name: "dispute", since: from(governance.StrictTrade), rule: onDrawing((*step).dispute, nil), approval: ownName, parties: ofCredit,

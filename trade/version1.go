@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"sort"
 
 	"tidewater.example/tidewater/entry"
@@ -28,7 +29,7 @@ func Version1CouldHarm(roster *governance.Roster, w entry.Write) bool {
 	if w.Op == OpSurrender {
 		return !roster.Has(governance.StrictTrade)
 	}
-	return w.Op == OpPresent || w.Op == OpHonour || w.Op == OpRefuse || w.Op == OpIssueBill && w.Version > 0
+	return w.Op == OpPresent || w.Op == OpHonour || w.Op == OpRefuse || w.Op == OpReplace || w.Op == OpIssueBill && w.Version > 0
 }
 
 // CheckVersion1Faults returns "not now" for a write that would take money or a bill from its owner by a fault of
@@ -39,6 +40,9 @@ func CheckVersion1Faults(rows rules.Rows, c rules.Context, roster *governance.Ro
 	s := step{rows: rows, sketcher: new(rules.Sketcher), Member: c.Member, roster: roster, write: &w}
 	if !Version1CouldHarm(roster, w) || s.event.parse(&w) != nil {
 		return nil
+	}
+	if w.Op == OpReplace {
+		return s.checkPaymentsCarryOver(paidUnder)
 	}
 	if KindOf(w.Op) == KindCredit {
 		if err := s.checkRefusedBefore(writeAt); err != nil {
@@ -115,6 +119,26 @@ func (s *step) checkPaidBefore(paidUnder PaidUnder) error {
 			b.Paid = []Payment{{id, s.loadCredit(id).Beneficiary}}
 			if err := s.checkUnpaid(&b, &c); err != nil {
 				return rules.NotNow(RuleVersion1Fault, "%v", err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkPaymentsCarryOver keeps a bill under its number if only its entries show a payment, which new numbers would shed.
+func (s *step) checkPaymentsCarryOver(paidUnder PaidUnder) error {
+	for _, named := range s.event.Replaced() {
+		var b Bill
+		if s.loadBill(named.ID, &b); b.Version != named.Version {
+			return nil // the rules will not allow the write
+		}
+		credits, err := paidUnder(&b)
+		if err != nil {
+			return err
+		}
+		for _, id := range credits {
+			if !slices.ContainsFunc(b.Paid, func(p Payment) bool { return p.Credit == id }) {
+				return rules.NotNow(RuleVersion1Fault, "credit %s paid for bill %s under version 1 of apply, which a new bill could not record: issue it again under its own number", id, b.ID)
 			}
 		}
 	}

@@ -63,7 +63,9 @@ func TestOnlyTheOwnerVoidsABillAndGetsItBack(t *testing.T) {
 
 func TestABillIsPaidForOnceUnderACreditAndOnceToABeneficiary(t *testing.T) {
 	const other, resale = "bank2/LC-2", "bank2/LC-3"
-	confirmedCredit(t).play(t,
+	w := confirmedCredit(t)
+	w.setVersion(5) // under which an honour frees its bills at once
+	w.play(t,
 		line{saved, "bank2", trade.IssueCredit(other, trade.CreditParties{Beneficiary: party("shipper2")}, lasting)},
 		line{saved, "bank2", trade.IssueCredit(resale, trade.CreditParties{Beneficiary: party("bank1:a")}, lasting)},
 		line{saved, "shipper1", issueTo(0, party("shipper2"), trade.Party{})},

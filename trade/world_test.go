@@ -111,7 +111,7 @@ func (w *world) checkFollowed(member string, write entry.Write) {
 			continue
 		}
 		var followed trade.Bill
-		if write.Op != trade.OpIssueBill {
+		if followed.ID = key[1:]; write.Op != trade.OpIssueBill && w.rows[key] != nil {
 			followed = must(trade.DecodeBill(key[1:], w.rows[key]))
 		}
 		if want, err := must(trade.DecodeBill(key[1:], row)), followed.Follow(member, w.time, write); err != nil || followed.Claim() != want.Claim() {

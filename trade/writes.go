@@ -1,6 +1,10 @@
 package trade
 
-import "tidewater.example/tidewater/entry"
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+)
 
 // The constructors take ids in their one spelling (see ID). A document's version is the number of
 // versioned events that it has had: 0 before its issue, and 1 after.
@@ -59,6 +63,16 @@ func AcceptSurrender(id string, version uint64, holder string) entry.Write {
 // RejectSurrender makes a surrendered bill active again. It names the member that holds the bill.
 func RejectSurrender(id string, version uint64, holder string) entry.Write {
 	return Event{Op: OpRejectSurrender, Document: id, Version: version, Surrenderer: holder}.Write()
+}
+
+// Replace ends bills that are surrendered for amendment or void, of which there must be one at least, and issues others in their place.
+func Replace(old []BillVersion, issued []IssuedBill) entry.Write {
+	return Event{Op: OpReplace, Document: old[0].ID, Version: old[0].Version, Bills: old[1:], Issued: issued}.Write()
+}
+
+// Return hands a bill back, as its Bill.ReturnTo says.
+func Return(id string, version uint64, to Restored) entry.Write {
+	return Event{Op: OpReturn, Document: id, Version: version, Holder: to.Holder, Endorsee: to.Endorsee, Named: to.Named}.Write()
 }
 
 // NoteBill anchors a commitment in a bill's history.
@@ -120,9 +134,15 @@ func Present(id, ref string, p Presentation) entry.Write {
 	return Event{Op: OpPresent, Document: id, Ref: ref, Drawing: p.Drawing, Share: p.Share, Bills: p.Bills, Commitment: p.Commitment}.Write()
 }
 
-// Honour takes up a drawing and its bills, which it names as Drawing.Bills does.
+// Honour takes up a drawing and its bills, which it names as Drawing.Bills does. From version 6, any bank
+// but the issuer must use HonourFor if there are bills.
 func Honour(id, ref, drawing string, bills []BillVersion) entry.Write {
 	return Event{Op: OpHonour, Document: id, Ref: ref, Drawing: drawing, Bills: bills}.Write()
+}
+
+// HonourFor is Honour under version 6, in favour of the credit's beneficiary. Unless it is the issuer's, the bills stay locked.
+func HonourFor(id, ref, drawing string, bills []BillVersion, beneficiary Party) entry.Write {
+	return Event{Op: OpHonour, Document: id, Ref: ref, Drawing: drawing, Bills: bills, Payees: slices.Repeat([]string{beneficiary.Customer}, len(bills))}.Write()
 }
 
 // Refuse records that one bank finds a drawing discrepant. The commitment to the notice of refusal is optional.
@@ -141,9 +161,15 @@ func Settle(id, ref, drawing string) entry.Write {
 	return Event{Op: OpSettle, Document: id, Ref: ref, Drawing: drawing}.Write()
 }
 
-// Reimburse records that the issuer or the confirmer has repaid another bank for a drawing that it honoured.
-func Reimburse(id, ref, drawing string) entry.Write {
-	return Event{Op: OpReimburse, Document: id, Ref: ref, Drawing: drawing}.Write()
+// Reimburse records that the issuer or the confirmer repays another bank for a drawing that it honoured.
+// It takes the bills that are still locked, which it names as Drawing.ForwardedBills does.
+func Reimburse(id, ref, drawing string, bills ...BillVersion) entry.Write {
+	return Event{Op: OpReimburse, Document: id, Ref: ref, Drawing: drawing, Bills: bills}.Write()
+}
+
+// Keep unlocks the bills of a drawing that the issuer has not reimbursed, which it names as Drawing.ForwardedBills does.
+func Keep(id, ref, drawing string, bills []BillVersion) entry.Write {
+	return Event{Op: OpKeep, Document: id, Ref: ref, Drawing: drawing, Bills: bills}.Write()
 }
 
 // Dispute records that the issuer or the confirmer objects to another bank's honour. The commitment to

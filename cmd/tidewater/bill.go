@@ -26,6 +26,9 @@ func (a *app) billCommand() *cobra.Command {
 	release := a.event(trade.OpRelease, "release ID")
 	release.partyFlag(&release.action.Holder, "to", "also transfer it to this holder")
 
+	accept := a.event(trade.OpAcceptSurrender, "accept ID")
+	accept.Flags().BoolVar(&accept.action.KeepsNumber, "keeps-number", false, "needed to make a bill void that has been paid for: you will issue it again only under this number; for others, use 'bill replace'")
+
 	surrender := a.event(trade.OpSurrender, "surrender ID")
 	purpose := surrender.Flags().String("for", "delivery", "delivery of the goods, amendment of the bill, or paper to take its place")
 	surrender.complete = func([]string) error {
@@ -41,7 +44,7 @@ func (a *app) billCommand() *cobra.Command {
 		return nil
 	}
 
-	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command,
+	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), a.replaceCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command, accept.Command,
 		a.event(trade.OpCertify, "certify ID --receipt FILE").Command,
 		a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
 	cmd.AddCommand(a.offerCommands()...)

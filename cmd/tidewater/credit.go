@@ -22,10 +22,17 @@ func (a *app) creditCommand() *cobra.Command {
 			"shares of the credit's original amount. So a command that takes an --amount takes the --original too,\n" +
 			"or reads it from the MT700 that --original-from names.",
 	}
-	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(),
+	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), a.reimburseCommand(),
 		a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
 	cmd.AddCommand(a.plainCommands(trade.KindCredit)...)
 	return cmd
+}
+
+func (a *app) reimburseCommand() *cobra.Command {
+	e := a.event(trade.OpReimburse, "reimburse ID")
+	e.Long = e.Short + ".\nWrite it before you pay. It is refused if that bank has kept the bills, unless you give --without-bills."
+	e.Flags().BoolVar(&e.action.WithoutBills, "without-bills", false, "the bills have been kept, and you repay all the same")
+	return e.Command
 }
 
 func (a *app) honourCommand() *cobra.Command {
@@ -74,12 +81,8 @@ func (a *app) presentCommand() *cobra.Command {
 	amounts := e.amountFlags("how much to draw")
 	e.MarkFlagsOneRequired("amount", "percent")
 	e.complete = func([]string) (err error) {
-		presentation := client.Presentation{Bills: *bills}
-		for _, version := range *versions {
-			presentation.Versions = append(presentation.Versions, uint64(version))
-		}
-		if e.action.Bills, err = presentation.Named(); err != nil {
-			return wrongCall("--bill-versions: %w", err)
+		if e.action.Bills, err = namedBills(*bills, *versions); err != nil {
+			return err
 		}
 		e.action.Share, err = amounts.share()
 		return err
@@ -151,5 +154,6 @@ func drawingState(d *trade.Drawing) string {
 		return onlyIf(names != "", words+" by "+names)
 	}
 	return d.State.String() + onlyIf(d.State == trade.Refused, by("", d.RefusedBy...)) + by("", d.Payer) + onlyIf(d.Waived, ", waived") +
-		onlyIf(d.Late, ", late") + by(", disputed", d.DisputedBy...) + by(", reimbursed", d.ReimbursedBy...)
+		onlyIf(d.Late, ", late") + by(", disputed", d.DisputedBy...) + by(", reimbursed", d.ReimbursedBy...) +
+		by(", bills kept", d.KeptBy) + onlyIf(d.HeldBy != "", fmt.Sprintf(", bills locked at %s, which may keep them after %v", d.HeldBy, d.KeepAfter))
 }

@@ -25,6 +25,7 @@ type event struct {
 	files    []string // in place of file
 	input    []byte   // what has been read from files, to which a repeat is tied
 	receipt  string
+	receipts string // a folder
 	attempt  string
 	inNameOf string
 	read     func(path string) (*document.Document, error)
@@ -46,6 +47,7 @@ type eventResult struct {
 	Void      bool               `json:"void,omitempty"` // the repeat of an issue whose bill has been voided since
 	Approval  *trade.Approval    `json:"approval,omitempty"`
 	Until     entry.Time         `json:"offer_until,omitempty"`
+	Issued    []issuedResult     `json:"issued,omitempty"`
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -150,7 +152,7 @@ func (a *app) save(ctx context.Context, c *client.Client, e *event) error {
 
 // deliver stores a saved write's receipt, and prints its result.
 func (a *app) deliver(e *event, done *client.Done) error {
-	if err := keepReceipt(e.receipt, done.Receipt); err != nil {
+	if err := cmp.Or(keepReceipt(e.receipt, done.Receipt), e.keepReceiptsOfIssues(done)); err != nil {
 		return err
 	}
 	how := "Saved"
@@ -169,7 +171,7 @@ func (a *app) deliver(e *event, done *client.Done) error {
 func pinned(a client.Action) []string {
 	var versions []string
 	for _, bill := range a.Bills {
-		if a.Op == trade.OpPresent && bill.Version > 0 {
+		if (a.Op == trade.OpPresent || a.Op == trade.OpReplace) && bill.Version > 0 {
 			versions = append(versions, strconv.FormatUint(bill.Version, 10))
 		}
 	}
@@ -186,6 +188,9 @@ func resultOf(done *client.Done) eventResult {
 	}
 	if result.Approval, result.Until = done.Event.Approval, done.OfferUntil(); done.File != nil {
 		result.Checksum = &done.File.Checksum
+	}
+	for _, issue := range done.Issues {
+		result.Issued = append(result.Issued, issuedResult{issue.Event.Document, issue.File.Checksum})
 	}
 	return result
 }

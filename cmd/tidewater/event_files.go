@@ -28,6 +28,11 @@ func (e *event) readFiles() (err error) {
 	if err := checkReceiptPath(e.receipt, paths...); err != nil {
 		return err
 	}
+	if e.receipts != "" {
+		if err := makeReceiptFolder(e.receipts); err != nil {
+			return err
+		}
+	}
 	if e.action.File, err = readTogether(paths, e.read); e.action.File != nil {
 		e.input = append(e.input, e.action.File.Checksum[:]...)
 	}

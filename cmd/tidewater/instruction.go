@@ -25,7 +25,8 @@ func (a *app) instructionCommand() *cobra.Command {
 
 func (a *app) approveCommand() *cobra.Command {
 	e := a.event(trade.OpApprove, "approve ID")
-	e.filesFlag("approve only if the write commits to this document; repeat the flag for each file of a presentation")
+	e.filesFlag("approve only if the write commits to this document; repeat the flag for each file of a presentation or replacement")
+	e.receiptsFlag()
 	path := e.Flags().String("prepare", "", "save nothing, and write a draft to this `file`, for an approving key that is offline: see 'tidewater draft'")
 	key := e.Flags().Uint32("key", 0, "the `number` of the key that will sign that draft")
 	e.MarkFlagsRequiredTogether("prepare", "key")

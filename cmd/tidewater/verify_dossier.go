@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
@@ -100,6 +101,12 @@ func (v dossierVerdict) write(w io.Writer) {
 
 func writeDossier(w io.Writer, f *dossier.Finding) {
 	fmt.Fprintf(w, "  ledger\t%v\n  checksum\t%v\n", f.Ledger, f.Checksum)
+	if len(f.Replaces) > 0 {
+		fmt.Fprintf(w, "  replaces\t%s\n", strings.Join(f.Replaces, ", "))
+	}
+	if len(f.ReplacedBy) > 0 {
+		fmt.Fprintf(w, "  replaced by\t%s\n", strings.Join(f.ReplacedBy, ", "))
+	}
 	if f.Certified {
 		fmt.Fprintf(w, "  certified\tat %v, position %d, under the reference %q\n", f.Time, f.Position, f.Ref)
 	}

@@ -76,6 +76,37 @@ var costliest = []costly{
 		return round
 	}, []entry.Op{trade.OpSurrenderForPaper}, ""},
 
+	{"returns of large bills", flooder, func(s *stage) func(int) []entry.Write {
+		return s.onLargeBills(0, func(id string, version uint64, _ int) []entry.Write {
+			return []entry.Write{trade.Return(id, version, trade.Restored{})}
+		})
+	}, []entry.Op{trade.OpReturn}, trade.RuleNotReturnable},
+
+	{"splits of large bills", carrier, func(s *stage) func(int) []entry.Write {
+		s.growBills()
+		s.returnLargeBills()
+		old := s.bills(largeVersion + 1)[0]
+		return func(i int) []entry.Write {
+			parts := make([]trade.IssuedBill, trade.MaxBills-1)
+			for j := range parts {
+				parts[j] = trade.IssuedBill{ID: fmt.Sprintf("%s/%d-%d", carrier, i, j), Commitment: trade.Commitment{byte(j)}, Holder: trade.Party{Member: carrier}}
+			}
+			from := old
+			if i > 0 {
+				from = trade.BillVersion{ID: fmt.Sprintf("%s/%d-0", carrier, i-1), Version: 1}
+			}
+			return []entry.Write{trade.Surrender(from.ID, from.Version, true), trade.Replace([]trade.BillVersion{{ID: from.ID, Version: from.Version + 1}}, parts)}
+		}
+	}, []entry.Op{trade.OpReplace}, ""},
+
+	{"keeping of bills that are not locked", flooder, func(s *stage) func(int) []entry.Write {
+		s.issueBills()
+		s.save(flooder, s.payment(0)...)
+		return func(i int) []entry.Write {
+			return []entry.Write{trade.Keep(creditID(0), fmt.Sprint(i), "0", s.bills(3))}
+		}
+	}, []entry.Op{trade.OpKeep}, trade.RuleNotHolder},
+
 	{"large instructions", flooder, func(*stage) func(int) []entry.Write {
 		return func(i int) []entry.Write {
 			filing := trade.FileInstruction(flooder, 0, largeFiled(i).Write())

@@ -592,6 +592,9 @@ Bills, credits, documents and bulk issue.
 - [A forgery inside a request's own field gets good title with no caveat](trade/doc7-forgery-in-request-field.md)
 - [A request with a field of its own is issued, and then fails against its receipt](trade/doc7-issued-file-fails-own-receipt.md)
 - [A document that replaced a pledged bill was issued, and both were live](trade/replaced-bill-stays-live.md)
+- [An issuer reimbursed for a bill that had gone to a third bank](trade/reimbursed-for-a-gone-bill.md)
+- [A paid bill was paid for again under new numbers](trade/paid-again-under-new-numbers.md)
+- [The feed did not say what an acceptance made of its bill](trade/accept-hid-its-outcome.md)
 
 ## Governance
 

@@ -51,13 +51,29 @@ const everyEvent = `
 	bank1 credit.present bank2/L drawing=1 bill=shipper1/A percent=100
 	bank3 credit.refuse bank2/L drawing=1
 	bank1 credit.withdraw bank2/L drawing=1
-	bank1 credit.present bank2/L drawing=2 bill=shipper1/A percent=100
+	bank1 credit.present bank2/L drawing=2 bill=shipper1/A percent=50
 	bank3 credit.honour bank2/L drawing=2
 	bank3 credit.settle bank2/L drawing=2
 	bank2 credit.dispute bank2/L drawing=2
 	bank2 credit.reimburse bank2/L drawing=2
+	bank2 bill.surrender shipper1/A
+	shipper1 bill.replace shipper1/A to=B file=b
+	shipper1 bill.issue shipper1/C to=bank2 file=c
+	bank2 bill.return shipper1/C
+	shipper1 bill.issue shipper1/C to=bank1 file=c
+	bank1 credit.present bank2/L drawing=3 bill=shipper1/C percent=50
+	bank3 credit.honour bank2/L drawing=3
+	bank2 credit.dispute bank2/L drawing=3
+	bank3 credit.keep bank2/L drawing=3
 	bank1 record.put k
 	bank2 credit.close bank2/SHORT`
+
+func parseWishes(story string) (wishes []wish) {
+	for line := range strings.Lines(strings.TrimSpace(story)) {
+		wishes = append(wishes, parseWish(line))
+	}
+	return wishes
+}
 
 func parseWish(line string) wish {
 	words, fields := strings.Fields(line), map[string]string{}
@@ -113,8 +129,7 @@ func TestEveryEventUnderDualControl(t *testing.T) {
 			checker := open(d.checkersDesk("all", "shipper1", "bank1", "bank2", "bank3"))
 			clerk, reader, seen := open(d), d.client("auditor1"), map[entry.Op]bool{}
 			var soon time.Time
-			for i, line := range strings.Split(strings.TrimSpace(everyEvent), "\n") {
-				w := parseWish(line)
+			for i, w := range parseWishes(everyEvent) {
 				if w.expiry == "soon" {
 					soon = time.Now().Add(20 * time.Second)
 					w.expiry = soon.UTC().Format(time.RFC3339)

@@ -24,7 +24,7 @@ import (
 type wish struct {
 	member                string
 	op                    entry.Op
-	id, to, file, drawing string
+	id, to, file, drawing string // a replacement is to a number
 	bill, expiry          string
 	bank                  string // that advises and confirms a credit
 	againstPayment        bool
@@ -48,7 +48,7 @@ func (w wish) isIssue() bool { return w.op == trade.OpIssueBill || w.op == trade
 
 // fields returns the wish's arguments, under the names that commands and the gateway have in common.
 func (w wish) fields() map[string]string {
-	party := cmp.Or(map[entry.Op]string{trade.OpIssueBill: "holder", trade.OpIssueCredit: "beneficiary"}[w.op], "to")
+	party := cmp.Or(map[entry.Op]string{trade.OpIssueBill: "holder", trade.OpIssueCredit: "beneficiary", trade.OpReplace: "number"}[w.op], "to")
 	all := map[string]string{party: w.to, "drawing": w.drawing, "expiry": w.expiry, "advising": w.bank, "confirming": w.bank}
 	if w.percent > 0 {
 		all["percent"] = fmt.Sprint(w.percent)
@@ -109,6 +109,8 @@ func (w wish) action() client.Action {
 		a.Advising, a.Confirming = w.bank, w.bank
 	case trade.OpIssueBill:
 		a.Document, a.Holder, a.Blank = w.number(), party(w.to), true
+	case trade.OpReplace:
+		a.NewBills = []client.NewBill{{Number: w.to, Blank: true}}
 	case trade.OpTransfer:
 		a.Holder = party(w.to)
 	case trade.OpEndorse:
@@ -159,7 +161,7 @@ func (d *desk) commandDoor() door {
 		} else if w.againstPayment {
 			line += " --against-payment"
 		}
-		if w.op == trade.OpIssueBill {
+		if w.op == trade.OpIssueBill || w.op == trade.OpReplace {
 			line += " --blank"
 		}
 		flags := w.fields()
@@ -262,8 +264,11 @@ func (d *desk) gatewayDoor() door {
 		} else if !w.isIssue() && !trade.NamesRef(w.op) {
 			body["version"] = d.versionOf(reader, w)
 		}
-		if w.file != "" {
-			body["file"] = map[string]any{"base64": []byte(w.file)}
+		if file := (map[string]any{"base64": []byte(w.file)}); w.op == trade.OpReplace {
+			body["files"], body["bills"] = []any{file}, []any{map[string]any{"number": w.to, "blank": true}}
+			delete(body, "number")
+		} else if w.file != "" {
+			body["file"] = file
 		}
 		if w.bill != "" {
 			body["bills"] = []string{w.bill}

@@ -61,6 +61,17 @@ func (s *Surrender) fill(a *client.Action) (*File, error) {
 	return s.Versioned.fill(a)
 }
 
+// Acceptance accepts a surrender.
+type Acceptance struct {
+	Versioned
+	KeepsNumber bool `json:"keeps_number,omitempty" doc:"Needed to make a bill void that has been paid for: you will issue it again only under this number. For new numbers, replace it."`
+}
+
+func (c *Acceptance) fill(a *client.Action) (*File, error) {
+	a.KeepsNumber = c.KeepsNumber
+	return c.Versioned.fill(a)
+}
+
 // Certification asks for a receipt of a bill's present state. A repeat gives the first, whatever has happened since.
 type Certification struct {
 	Acting

@@ -168,7 +168,10 @@ func contentOf(file canonical.Span) (inPlace, inBase64 canonical.Span) {
 // filesOf returns a body's "file", which may be nil, and then the items of its "files".
 func filesOf(in any) []*File {
 	fields := reflect.ValueOf(in).Elem()
-	one, _ := fields.FieldByName("File").Interface().(*File)
+	var one *File
+	if file := fields.FieldByName("File"); file.IsValid() {
+		one, _ = file.Interface().(*File)
+	}
 	var several []*File
 	if list := fields.FieldByName("Files"); list.IsValid() {
 		several, _ = list.Interface().([]*File)

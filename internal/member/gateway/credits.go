@@ -165,6 +165,17 @@ func (h *Honour) fill(a *client.Action) (*File, error) {
 	return h.OfDrawing.fill(a)
 }
 
+// Reimbursement repays the bank that honoured a drawing.
+type Reimbursement struct {
+	OfDrawing
+	WithoutBills bool `json:"without_bills,omitempty" doc:"Needed if that bank has kept the bills, so that you do not get them."`
+}
+
+func (r *Reimbursement) fill(a *client.Action) (*File, error) {
+	a.WithoutBills = r.WithoutBills
+	return r.OfDrawing.fill(a)
+}
+
 // Refusal marks a drawing as discrepant, or disputes its honour.
 type Refusal struct {
 	OfDrawing

@@ -11,20 +11,23 @@ import (
 // ownBodies has the routes of the events whose input is trade.OwnInput.
 func ownBodies() map[entry.Op]func(trade.Definition) *route {
 	return map[entry.Op]func(trade.Definition) *route{
-		trade.OpIssueBill:   event[NewBill],
-		trade.OpTransfer:    event[Transfer],
-		trade.OpEndorse:     event[Endorsement],
-		trade.OpRelease:     event[Release],
-		trade.OpSurrender:   event[Surrender],
-		trade.OpCertify:     event[Certification],
-		trade.OpOffer:       event[NewOffer],
-		trade.OpTake:        event[Taking],
-		trade.OpIssueCredit: event[NewCredit],
-		trade.OpAmend:       event[NewTerms],
-		trade.OpPresent:     event[Presentation],
-		trade.OpHonour:      event[Honour],
-		trade.OpPutRecord:   event[NewValue],
-		trade.OpApprove:     event[InstructionApproval],
+		trade.OpIssueBill:       event[NewBill],
+		trade.OpTransfer:        event[Transfer],
+		trade.OpEndorse:         event[Endorsement],
+		trade.OpRelease:         event[Release],
+		trade.OpSurrender:       event[Surrender],
+		trade.OpAcceptSurrender: event[Acceptance],
+		trade.OpCertify:         event[Certification],
+		trade.OpReplace:         event[Replacement],
+		trade.OpReimburse:       event[Reimbursement],
+		trade.OpOffer:           event[NewOffer],
+		trade.OpTake:            event[Taking],
+		trade.OpIssueCredit:     event[NewCredit],
+		trade.OpAmend:           event[NewTerms],
+		trade.OpPresent:         event[Presentation],
+		trade.OpHonour:          event[Honour],
+		trade.OpPutRecord:       event[NewValue],
+		trade.OpApprove:         event[InstructionApproval],
 	}
 }
 

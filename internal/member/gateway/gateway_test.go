@@ -36,6 +36,7 @@ func TestGateway(t *testing.T) {
 		w.offers(t)
 		w.stepsAndEvidence(t)
 		w.forms(t)
+		w.cargo(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)

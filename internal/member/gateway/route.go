@@ -83,7 +83,7 @@ func post[In, Out any](s scope, path, name, summary string, serve func(*call, *I
 func newRoute[In, Out any](r *route, serve func(*call, *In) (Out, error)) *route {
 	r.in, r.out, r.maxBody = reflect.TypeFor[In](), reflect.TypeFor[Out](), maxBody
 	fields := fieldsOf(r.in)
-	if slices.ContainsFunc(fields, func(f field) bool { return f.name == "file" }) {
+	if slices.ContainsFunc(fields, func(f field) bool { return f.name == "file" || f.name == "files" }) {
 		r.maxBody = maxFileBody
 	}
 	r.serve = func(c *call) (any, error) {

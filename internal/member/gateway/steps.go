@@ -62,6 +62,9 @@ func (c *call) steps(in *stepsQuery) (*Steps, error) {
 func (c *call) try(a *client.Action) (Step, error) {
 	step := Step{Event: stepName(a.Op), For: a.For, NamesVersion: trade.NamesVersion(a.Op)}
 	preview, err := c.Client.Preview(c.ctx, *a)
+	if denial, ok := errors.AsType[*client.Error](err); ok && denial.Rule == trade.RuleKept {
+		preview, err = c.Client.Preview(c.ctx, *a, client.WithoutBills())
+	}
 	if err == nil && preview.Duplicate {
 		err = refuse(http.StatusUnprocessableEntity, trade.RuleWrongState, "it has been done already")
 	} else if err == nil {
@@ -140,12 +143,16 @@ func plainest(e trade.Event, self trade.Party, bill *trade.Bill) client.Action {
 		}
 	case trade.OpIssueCredit:
 		a.Document, a.Beneficiary, a.Expiry, a.Cap = rand.Text(), trade.Party{Member: self.Member, Customer: rand.Text()}, trade.MaxExpiry, trade.Whole
+	case trade.OpReplace:
+		a.Issued = []trade.IssuedBill{{ID: trade.Issuer(bill.ID) + "/" + rand.Text(), Holder: bill.Holder}}
 	case trade.OpTransfer:
 		a.Holder = self
 	case trade.OpEndorse:
 		a.Blank = true
 	case trade.OpOffer:
 		a.Offer.To, a.PossessionOnly = trade.Party{Member: self.Member, Customer: rand.Text()}, true
+	case trade.OpAcceptSurrender:
+		a.KeepsNumber = true
 	case trade.OpTake:
 		a.PossessionOnly = true
 	case trade.OpPresent:

@@ -110,6 +110,7 @@ type Saved struct {
 	Approval  *trade.Approval    `json:"approval,omitempty" doc:"The two keys that signed, if the write was filed for approval."`
 	Until     entry.Time         `json:"offer_until,omitempty" doc:"The last moment of the offer that this write has made."`
 	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's. Of several files, a hash of their checksums."`
+	Issued    []IssuedReceipt    `json:"issued,omitempty" doc:"The new bills of a replacement, if the request had their files."`
 	Receipt   *receipt.Receipt   `json:"receipt" doc:"Keep it. With a file it holds the salt, which no node has."`
 }
 
@@ -165,7 +166,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
-	saved.Description = trade.Describe(done.Event.Write())
+	saved.Description, saved.Issued = trade.Describe(done.Event.Write()), issuedOf(done)
 	saved.Late, saved.Claim, saved.Approval, saved.Until = done.Late, done.Event.Claim, done.Event.Approval, done.OfferUntil()
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1

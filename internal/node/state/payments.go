@@ -60,7 +60,7 @@ func (c *Recaller) Recall(requests []*Request, clock func() time.Duration) time.
 			continue
 		}
 		for i := range r.signed.writes {
-			if w := &r.signed.writes[i]; w.Op == trade.OpPresent || w.Op == trade.OpHonour {
+			if w := &r.signed.writes[i]; w.Op == trade.OpPresent || w.Op == trade.OpHonour || w.Op == trade.OpReplace {
 				w.unrecalled = turn.isOver() || !c.recall(view, &turn, r, w.Write)
 			}
 		}
@@ -73,7 +73,7 @@ func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool
 	defer turn.step(0)
 	event, _ := trade.ParseEvent(w)
 	reader, end := paymentReader{view.Roster(), view.Get, writesIn(c.Entries), turn}, c.Machine.endOfVersion(view, 1)
-	for _, named := range event.Bills {
+	for _, named := range slices.Concat(event.Bills, event.Replaced()[:min(1, len(event.Issued))]) {
 		found := c.memory.get(named.ID)
 		if found.end < end {
 			if turn.step(0); turn.isOver() {

@@ -11,20 +11,36 @@ import (
 // books are the bills, credits and records of a run, kept by the tables of docs/trade.md. They know
 // each version of the rules, but only the events that the suite's clients send, and no customers.
 type books struct {
-	bills    map[record.Fingerprint]bill
-	records  map[record.Fingerprint]uint64 // their versions
-	credits  map[string]*credit
-	versions map[record.Fingerprint][]version // of each row that a client read
-	denials  map[uint64][]record.Denial       // by size
-	feeds    map[string][]uint64              // the positions in the feed of each member, without its predecessors'
-	version1 bool                             // whether it judges the next event
-	holdings *holdings                        // nil unless lists were read
+	bills     map[record.Fingerprint]bill
+	records   map[record.Fingerprint]uint64 // their versions
+	credits   map[string]*credit
+	versions  map[record.Fingerprint][]version // of each row that a client read
+	denials   map[uint64][]record.Denial       // by size
+	feeds     map[string][]uint64              // the positions in the feed of each member, without its predecessors'
+	version1  bool                             // whether it judges the next event
+	apply     int                              // the version that does
+	paidUnder map[string][]*credit             // by bill
+	holdings  *holdings                        // nil unless lists were read
 }
 
 type bill struct {
 	holder  string
 	version uint64
 	locked  bool
+	state   billState
+	giver   string // to which it may be returned
+}
+
+type billState byte
+
+const (
+	active billState = iota
+	surrendered
+	replaced
+)
+
+func (b bill) is(holder string, version uint64, locked bool) bool {
+	return b.holder == holder && b.version == version && b.locked == locked && b.state == active
 }
 
 type credit struct {
@@ -37,21 +53,24 @@ type credit struct {
 	pending       *trade.Event    // an amendment or a cancellation
 	accepted      map[string]bool // by whom
 	drawings      map[string]*drawing
-	paid          map[string]bool // the bills
 }
 
 type drawing struct {
 	trade.Event
-	state, presenter, payer string
-	late                    bool
-	awaitsSettling          bool            // it was honoured under version 1, which counts it as open until then
-	refused                 map[string]bool // by whom
+	state, presenter, payer    string
+	late                       bool
+	awaitsSettling             bool // it was honoured under version 1, which counts it as open until then
+	honouredAt                 entry.Time
+	forwarded                  bool // its bills wait for the issuer
+	disputed, reimbursed, kept bool
+	refused                    map[string]bool // by whom
 }
 
 func openBooks(r *record.Record) *books {
 	b := &books{
 		bills: map[record.Fingerprint]bill{}, records: map[record.Fingerprint]uint64{}, credits: map[string]*credit{},
 		versions: map[record.Fingerprint][]version{}, denials: map[uint64][]record.Denial{}, feeds: map[string][]uint64{},
+		paidUnder: map[string][]*credit{},
 	}
 	for _, read := range r.Reads {
 		if read.Replayed {
@@ -76,6 +95,11 @@ func (c *run) readTrade(position uint64, header entry.Header, write entry.Write)
 	if position < c.record.Before {
 		if b.holdings != nil && write.Op == trade.OpIssueBill {
 			b.holdings.older[write.Document] = true
+		} else if b.holdings != nil && write.Op == trade.OpReplace {
+			event, _ := trade.ParseEvent(write) // it was saved
+			for _, issued := range event.Issued {
+				b.holdings.older[issued.ID] = true
+			}
 		}
 		return nil
 	}
@@ -87,7 +111,7 @@ func (c *run) readTrade(position uint64, header entry.Header, write entry.Write)
 	if err != nil {
 		return err
 	}
-	b.version1 = c.history.assembly.apply == 1
+	b.apply, b.version1 = c.history.assembly.apply, c.history.assembly.apply == 1
 	if effect := b.judge(header, event); effect != nil {
 		effect()
 		b.publish(position, event)
@@ -107,7 +131,7 @@ func (c *run) checkDenials(size uint64) {
 	if c.books == nil {
 		return
 	}
-	c.books.version1 = c.history.assembly.apply == 1
+	c.books.apply, c.books.version1 = c.history.assembly.apply, c.history.assembly.apply == 1
 	for _, denial := range c.books.denials[size] {
 		c.Denials++
 		write, _ := entry.ParseWrite(denial.Body) // the driver made it
@@ -126,16 +150,16 @@ func (b *books) judge(by entry.Header, e trade.Event) (effect func()) {
 		return when(e.Ref != "" || e.Version == b.records[key], func() { b.records[key]++ })
 	case e.Op == trade.OpIssueBill:
 		return when(held.version == 0 && e.Version == 0, func() { b.bills[key] = bill{holder: e.Holder.Member, version: 1} })
-	case e.Op == trade.OpTransfer:
-		return when(held == bill{by.Member, e.Version, false}, func() { b.bills[key] = bill{holder: e.Holder.Member, version: e.Version + 1} })
+	case trade.KindOf(e.Op) == trade.KindBill:
+		return b.judgeBill(by.Member, e)
 	case e.Op == trade.OpIssueCredit:
 		return when(c == nil && (by.Time <= e.Expiry || b.version1), func() {
 			b.credits[e.Document] = &credit{
 				CreditParties: e.CreditParties, issuer: by.Member, state: "open", version: 1, cap: e.Cap, expiry: e.Expiry,
-				drawings: map[string]*drawing{}, paid: map[string]bool{},
+				drawings: map[string]*drawing{},
 			}
 		})
-	case c == nil || c.state != "open" && e.Op != trade.OpSettle:
+	case c == nil || c.state != "open" && !slices.Contains([]entry.Op{trade.OpSettle, trade.OpDispute, trade.OpReimburse, trade.OpKeep}, e.Op):
 		return nil
 	case e.Ref != "":
 		return b.judgeDrawing(c, by, e)
@@ -197,7 +221,7 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 	d, bank := c.drawings[e.Drawing], by.Member == c.issuer || by.Member == c.Nominated
 	if e.Op == trade.OpPresent {
 		presenter := by.Member == c.Beneficiary.Member || by.Member == c.Nominated
-		paid := slices.ContainsFunc(e.Bills, func(named trade.BillVersion) bool { return c.paid[named.ID] })
+		paid := slices.ContainsFunc(e.Bills, func(named trade.BillVersion) bool { return slices.Contains(b.paidUnder[named.ID], c) })
 		return when(d == nil && presenter && !paid && b.hold(by.Member, e.Bills, false), func() {
 			c.drawings[e.Drawing] = &drawing{Event: e, state: "presented", presenter: by.Member, late: by.Time > c.expiry, refused: map[string]bool{}}
 			b.move(e.Bills, by.Member, true)
@@ -206,16 +230,18 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 	if d == nil {
 		return nil
 	}
-	sameBills := slices.EqualFunc(d.Bills, e.Bills, func(a, b trade.BillVersion) bool { return a.ID == b.ID })
-	live := d.live() && sameBills && b.hold(d.presenter, e.Bills, true)
+	live := d.live() && d.has(e.Bills) && b.hold(d.presenter, e.Bills, true)
 	switch e.Op {
 	case trade.OpHonour:
 		may := by.Member == c.issuer || bank && b.version1 || bank && !d.late && (by.Member == c.confirmer || !d.refused[c.issuer])
-		return when(live && may && by.Member != d.presenter && c.drawn+d.Share <= c.cap, func() {
+		forwards := b.version6() && by.Member != c.issuer && len(e.Bills) > 0
+		inForm := len(e.Payees) > 0 && b.version6() || len(e.Payees) == 0 && !forwards
+		return when(live && may && inForm && by.Member != d.presenter && c.drawn+d.Share <= c.cap, func() {
 			d.state, d.payer, c.drawn, d.awaitsSettling = "honoured", by.Member, c.drawn+d.Share, b.version1
-			b.move(e.Bills, by.Member, false)
+			d.forwarded, d.honouredAt = forwards, by.Time
+			b.move(e.Bills, by.Member, forwards)
 			for _, named := range e.Bills {
-				c.paid[named.ID] = true
+				b.paidUnder[named.ID] = append(b.paidUnder[named.ID], c)
 			}
 		})
 	case trade.OpWithdraw:
@@ -226,7 +252,11 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 	case trade.OpSettle:
 		return when(d.state == "honoured" && by.Member == d.payer, func() { d.state, d.awaitsSettling = "settled", false })
 	}
-	return nil
+	return b.judgeAfterHonour(c, d, by, e)
+}
+
+func (d *drawing) has(bills []trade.BillVersion) bool {
+	return slices.EqualFunc(d.Bills, bills, func(a, b trade.BillVersion) bool { return a.ID == b.ID })
 }
 
 func (d *drawing) live() bool { return d.state == "presented" || d.state == "refused" }
@@ -243,13 +273,13 @@ func (c *credit) openDrawings() (count uint64) {
 // hold tells whether a member holds all of some bills, at those versions.
 func (b *books) hold(member string, bills []trade.BillVersion, locked bool) bool {
 	return !slices.ContainsFunc(bills, func(named trade.BillVersion) bool {
-		return b.bills[record.FingerprintOf(named.ID)] != bill{member, named.Version, locked}
+		return !b.bills[record.FingerprintOf(named.ID)].is(member, named.Version, locked)
 	})
 }
 
 func (b *books) move(bills []trade.BillVersion, holder string, locked bool) {
 	for _, named := range bills {
-		b.bills[record.FingerprintOf(named.ID)] = bill{holder, named.Version + 1, locked}
+		b.bills[record.FingerprintOf(named.ID)] = bill{holder: holder, version: named.Version + 1, locked: locked}
 	}
 }
 
@@ -260,7 +290,11 @@ func (b *books) publish(position uint64, e trade.Event) {
 			b.versions[key] = append(all, version{position, value})
 		}
 	}
-	for _, named := range append(slices.Clone(e.Bills), trade.BillVersion{ID: e.Document}) {
+	touched := oldBills(e)
+	for _, issued := range e.Issued {
+		touched = append(touched, trade.BillVersion{ID: issued.ID})
+	}
+	for _, named := range touched {
 		key := record.FingerprintOf(named.ID)
 		if held, ok := b.bills[key]; ok {
 			show(key, record.BillState(held.holder, held.version, held.locked))

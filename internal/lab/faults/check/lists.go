@@ -25,6 +25,9 @@ func (h *holdings) note(position uint64, id string, b bill) {
 	if last := h.present[id]; last != nil {
 		last.until = position
 	}
+	if b.state == replaced {
+		return
+	}
 	t := &tenure{record.Held{ID: id, State: record.BillState(b.holder, b.version, b.locked)}, position, never}
 	h.present[id], h.of[b.holder] = t, append(h.of[b.holder], t)
 }

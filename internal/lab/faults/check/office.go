@@ -11,7 +11,7 @@ import (
 // feed adds a write to the feed of each member that docs/back-office.md says it concerns.
 func (b *books) feed(position uint64, author string, e trade.Event) {
 	issuer := func(id string) string { name, _, _ := strings.Cut(id, "/"); return name }
-	concerned := []string{author, e.Holder.Member, e.Endorsee.Member}
+	concerned := []string{author, e.Holder.Member, e.Endorsee.Member, e.Surrenderer}
 	if trade.KindOf(e.Op) == trade.KindBill {
 		concerned = append(concerned, issuer(e.Document))
 	} else if c := b.credits[e.Document]; c != nil {
@@ -19,6 +19,9 @@ func (b *books) feed(position uint64, author string, e trade.Event) {
 	}
 	for _, named := range e.Bills {
 		concerned = append(concerned, issuer(named.ID))
+	}
+	for _, issued := range e.Issued {
+		concerned = append(concerned, issued.Holder.Member)
 	}
 	slices.Sort(concerned)
 	for _, member := range slices.Compact(concerned) {

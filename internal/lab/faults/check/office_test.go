@@ -38,7 +38,7 @@ func present(i int, bills []trade.BillVersion) entry.Write {
 }
 
 func honour(i int) entry.Write {
-	return trade.Honour(creditID, fmt.Sprint("honour", i), fmt.Sprint(i), billAt(i, 2))
+	return trade.HonourFor(creditID, fmt.Sprint("honour", i), fmt.Sprint(i), billAt(i, 2), trade.Party{})
 }
 
 func (s *story) deny(member string, write entry.Write) *record.Denial {
@@ -126,6 +126,47 @@ func TestCredits(t *testing.T) {
 			s.save("bank1", honour(0), 0)
 			s.show("shipper1/B0", record.BillState("shipper2", 2, true))
 		}, breaks(ExactReads)},
+	}))
+}
+
+func TestCargo(t *testing.T) {
+	const id, part = "shipper1/B0", "shipper1/PART"
+	broken, issuer, beneficiary := breaks(TradeRules), trade.Party{Member: "bank1"}, trade.Party{Member: "shipper2"}
+	keep, reimburse := trade.Keep(creditID, "keep", "0", billAt(0, 3)), trade.Reimburse(creditID, "reimburse", "0", billAt(0, 3)...)
+	forwarded := func(s *story) { s.save("bank2", honour(0), 0) }
+	kept := func(s *story) {
+		forwarded(s)
+		s.save("bank1", trade.Dispute(creditID, "dispute", "0", trade.Commitment{}), 0)
+		s.save("bank2", keep, 0)
+	}
+	replace := func(version uint64) entry.Write {
+		return trade.Replace(billAt(0, version), []trade.IssuedBill{{ID: part, Holder: issuer}})
+	}
+	split := func(s *story) {
+		forwarded(s)
+		s.save("bank1", reimburse, 0)
+		s.save("bank1", trade.Surrender(id, 4, true), 0)
+		s.save("shipper1", replace(5), 0)
+		s.save("bank1", trade.Transfer(part, 1, beneficiary), 0)
+	}
+	try(t, afterOpening([]doctoring{
+		{"a bill passes to the issuer, is split and comes back", func(s *story) { split(s); s.save("shipper2", trade.Return(part, 2, trade.Restored{Holder: issuer}), 0) }, nil},
+		{"it is kept after a dispute", func(s *story) { kept(s); s.deny("bank1", reimburse) }, nil},
+		{"an honour frees it", func(s *story) { s.save("bank2", trade.Honour(creditID, "old", "0", billAt(0, 2)), 0) }, broken},
+		{"the nominated bank gives it away", func(s *story) { forwarded(s); s.save("bank2", trade.Transfer(id, 3, beneficiary), 0) }, broken},
+		{"it is kept with no dispute", func(s *story) { forwarded(s); s.save("bank2", keep, 0) }, broken},
+		{"the issuer pays and does not get it", func(s *story) { forwarded(s); s.save("bank1", trade.Reimburse(creditID, "old", "0"), 0) }, broken},
+		{"both keep and reimburse win", func(s *story) { kept(s); s.save("bank1", reimburse, 0) }, broken},
+		{"a reimbursement is denied", func(s *story) { forwarded(s); s.deny("bank1", reimburse) }, broken},
+		{"a live bill is replaced", func(s *story) { s.save("bank1", honour(0), 0); s.save("shipper1", replace(3), 0) }, broken},
+		{"a part is paid for again", func(s *story) {
+			split(s)
+			s.save("shipper2", present(2, []trade.BillVersion{{ID: part, Version: 2}}), 0)
+		}, broken},
+		{"a purchase is returned", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.save("bank1", trade.Return(id, 3, trade.Restored{Holder: beneficiary}), 0)
+		}, broken},
 	}))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,7 @@ type deal struct {
 	version                        uint64
 	answerers                      []string // of an amendment
 	bills                          [drawings]string
+	version6                       bool // it was in force when the deal began
 }
 
 func (o *Office) runDesk(ctx context.Context, stream int) {
@@ -42,7 +44,11 @@ func (o *Office) runDesk(ctx context.Context, stream int) {
 		for i := range d.bills {
 			d.bills[i] = fmt.Sprintf("%s/%s-%d", shippers[random.IntN(len(shippers))], number, i)
 		}
-		for _, stage := range []func() []func(){d.open, d.present, d.decide, d.finish} {
+		stages := []func() []func(){d.open, d.present, d.decide, d.finish}
+		if d.learnVersion(ctx); d.version6 {
+			stages = slices.Insert(stages, 3, d.forward, d.split)
+		}
+		for _, stage := range stages {
 			d.race(append(stage(), func() { d.read(ctx, count%2 == 0) }))
 		}
 		d.read(ctx, true)
@@ -52,9 +58,17 @@ func (o *Office) runDesk(ctx context.Context, stream int) {
 
 // race runs steps at once, in an order of the seed's choosing.
 func (d *deal) race(steps []func()) {
-	var all sync.WaitGroup
+	var shuffled []func()
 	for _, i := range d.random.Perm(len(steps)) {
-		all.Go(steps[i])
+		shuffled = append(shuffled, steps[i])
+	}
+	together(shuffled...)
+}
+
+func together(steps ...func()) {
+	var all sync.WaitGroup
+	for _, step := range steps {
+		all.Go(step)
 	}
 	all.Wait()
 }
@@ -134,6 +148,9 @@ func (d *deal) decide() (steps []func()) {
 	for i := range drawings + 1 {
 		for _, bank := range []string{d.issuer, d.nominated} {
 			steps = append(steps, d.step(bank, trade.Honour(d.id, d.ref("honour", i), number(i), d.bill(i%drawings, 2))))
+		}
+		if d.version6 { // under which that bank's other honour must be denied
+			steps = append(steps, d.step(d.nominated, trade.HonourFor(d.id, d.ref("forward", i), number(i), d.bill(i%drawings, 2), trade.Party{Member: d.beneficiary})))
 		}
 		switch d.random.IntN(5) {
 		case 0:
