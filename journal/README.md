@@ -78,7 +78,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 |---|---|
 | [The ledger on disk](decisions/ledger-on-disk.md) | Entries are synced to a small log that is reused, and copied to an archive once committed. Packs **replaced** the archive's files. |
 | [Packs](decisions/packs.md) | The archive is made of files that never change and are named by their range and hash, so putting a copy back can destroy nothing. |
-| [A bucket for old history](decisions/bucket.md) | Dropping a pack moves a node's copy to its own bucket. A bucket is the copy of one node only, so counting nodes still counts copies. |
+| [A bucket for old history](decisions/bucket.md) | Dropping a pack moves a node's copy to its own bucket. Its rule on when to drop has been replaced by the next. |
+| [Half of the voters keep the history on their disks](decisions/keepers.md) | All buckets can fail together, so nodes no longer guess whose they are, and take packs back if keepers are too few. |
 | [An audit from packs](decisions/audit-from-packs.md) | Packs prove themselves and their lineage, a snapshot in the bucket lets an audit begin at a date, and what bounds its speed. |
 | [Fewer bytes](decisions/fewer-bytes.md) | Snappy on all but the signatures, hashes and times, and no stored hash that a reader can compute: 219 bytes for a lone write and 48 in a batch. |
 | [Damage and disks](decisions/damage-and-disks.md) | A node patches a gap in its log before consensus starts, and checks after each sync that the log still has its name. Packs **replaced** its probes of the archive, and labels its way of telling a late volume. |
@@ -255,6 +256,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A test of the changes to recovery and buckets since 485f48ad](checks/pool-and-bucket-fixes-tested.md) | the fixes to a plan's sources, joined states and buckets' accounts |
 | [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |
 | [The fixes to wrapped documents and vouching, tested briefly](checks/document-fixes-tested.md) | the fixes to wrapped documents and vouching |
+| [Can states that are damaged in the same rows be mended?](checks/same-rows-limit.md) | One wrong bit can, and so can damage after a snapshot. A destroyed page cannot. |
 | [Half an hour of mixed faults between regions](checks/half-hour-between-regions.md) | no loss or wrong answer, and 15 late spells |
 | [Six cases that were said to be beyond any fix](checks/limits-of-liars.md) | the arguments for the limits of liars, clones and old keys, of which one is refuted |
 

@@ -201,7 +201,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A retired node was called safe while it held the only copy of an accepted loss](storage/retiree-safe-with-only-copy.md)
 - [A range that came back after its loss was accepted was lost again](storage/returned-range-lost-again.md)
 - [A rotated log lost saved writes](storage/rotated-log-loses-writes.md)
-- [Past a lost range, states that are damaged in the same rows do not come back (open)](storage/same-rows-damaged-past-a-loss.md)
+- [Past a lost range, states that are damaged in the same rows do not come back (a limit)](storage/same-rows-damaged-past-a-loss.md)
 - [The scrub and the read-back read the page cache](storage/scrub-reads-the-cache.md)
 - [A node exited instead of rebuilding its state, if its disk was slow too](storage/slow-close-ends-rebuild.md)
 - [A snapshot that was installed with no leader made a missing log useless](storage/snapshot-gives-up-missing-log.md)
@@ -237,7 +237,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [An export gives up when the nodes have narrow lines to their buckets](storage/sto6-export-fails-on-narrow-line.md)
 - [A restart makes a node forget that it shares its access key](storage/sto6-restart-forgets-shared-key.md)
 - [A node was ready before it had its snapshot from after a loss](storage/ops6-ready-before-snapshot.md)
-- [An export can still give up on lines to buckets of under 1 Mbit/s](storage/export-fails-under-a-megabit.md)
+- [An export gave up on lines to buckets of under 1 Mbit/s](storage/export-fails-under-a-megabit.md)
 - [A node dropped its packs before it had heard that another had its key](storage/shared-key-unheard.md)
 - [A pack that the node might not open stopped its start](storage/sto6-denied-pack-stops-start.md)
 - [A linked export fills the disk of a node with a bucket, and the node stops](storage/sto6-export-fills-the-disk.md)
@@ -251,9 +251,10 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A hung credential_process left a dead bucket up, and the node unable to stop](storage/ops7-hung-credential-process.md)
 - [A deleted bucket made one account pass for two](storage/rcv7-deleted-bucket-unshares-account.md)
 - [Under load, the short pack around a snapshot was never uploaded](storage/rcv7-part-past-snapshot-never-uploads.md)
-- [A bucket that is deleted before a node's first question passes for another account (open)](storage/deleted-bucket-passes-for-another-account.md)
-- [Past an accepted loss, a node is ready before its bucket can serve a recovery (open)](storage/ready-before-bucket-can-recover.md)
-- [One refused request makes two private servers one account for good (open)](storage/rcv8-one-refusal-shares-account-for-good.md)
+- [A bucket that is deleted before a node's first question passes for another account](storage/deleted-bucket-passes-for-another-account.md)
+- [Past an accepted loss, a node is ready before its bucket can serve a recovery](storage/ready-before-bucket-can-recover.md)
+- [One refused request makes two private servers one account for good](storage/rcv8-one-refusal-shares-account-for-good.md)
+- [Buckets of one account counted as three copies under three host names](storage/one-account-under-two-names.md)
 
 ## Disks
 
@@ -375,7 +376,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A base took its earlier history from one source only](recovery/rcv7-plan-carries-one-sources-history.md)
 - [New nodes called entries lost that lay in their buckets' short packs](recovery/rcv7-new-nodes-ignore-buckets-parts.md)
 - [After a recovery, each command waited 2 s for a node whose dial hung](recovery/command-awaits-hanging-dial.md)
-- [After a recovery, a sound pack before a wholly lost pack is unusable (open)](recovery/rcv8-lost-pack-strands-earlier-packs.md)
+- [After a recovery, a sound pack before a wholly lost pack is unusable](recovery/rcv8-lost-pack-strands-earlier-packs.md)
 - [A replaced order's tail makes a later plan report a fork (open)](recovery/rcv8-replaced-orders-tail-spoils-bucket.md)
 - [In the simulator, a recovery has chosen a base without a root entry that a pooled disk held (open)](recovery/simulated-base-omits-a-root.md)
 - [In the simulator, a change of nodes after a recovery sometimes does not finish (open)](recovery/simulated-rejoin-after-recovery.md)
@@ -500,7 +501,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A running gateway went back on a read-only profile](client/cli8-read-only-session-goes-back.md)
 - [A writer key can hold off its own revocation, and stop its member's other keys](client/core8-fences-block-revocation.md)
 - [One client's timeouts shut a second client of that profile out of a record](client/core8-fences-starve-second-client.md)
-- [After an accepted loss, a checked feed stalls though a majority is up (open)](client/op8-feed-past-loss-never-agrees.md)
+- [After an accepted loss, a checked feed stalls though a majority is up](client/op8-feed-past-loss-never-agrees.md)
 - [A node that is restarted while it rebuilds its state carries no detours (open)](client/path8-restart-in-replay-is-no-guide.md)
 - [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)
 - [A saved repeat becomes a wrong call on a full disk](client/cli8-attempt-forgotten-on-full-disk.md)
@@ -710,7 +711,7 @@ Receipts, the verifiers, exports and the monitor.
 - [A gap with too few votes hid a fork from the audit](audit/aud5-unsettled-loss-hides-fork.md)
 - [A void receipt got no verdict beside a void anchor or export](audit/aud5-void-receipt-gets-no-verdict.md)
 - [`blame` named nobody if its search met an old accepted loss](audit/ops7-blame-stops-at-old-gap.md)
-- [`audit` says that a bucket holds a lost range which it lacks (open)](audit/op8-audit-claims-lost-range.md)
+- [`audit` says that a bucket holds a lost range which it lacks](audit/op8-audit-claims-lost-range.md)
 - [The verifier page was green without good title](audit/verifier-page-green-without-title.md)
 
 ## Back office

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,6 +150,25 @@ func TestStatesDestroyedInTheSameRowsAreKeptAndRefused(t *testing.T) {
 			t.Fatalf("it says %q", cause)
 		}
 		known.Bug(t, "same-rows-damaged-past-a-loss", func() error { return known.Symptom("%w", err) })
+	})
+}
+
+// A voter signs only what it has checked, so a commit that needs it waits until all rows have crossed its line.
+func TestASnapshotTakesAsLongAsItsLineNeeds(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const bytesPerSecond, bound = 2 << 10, 2 * time.Second
+		var sent atomic.Int64
+		source, size := newSource(t, 1)
+		narrow := quirks{send: func(b []byte) ([]byte, bool) {
+			sent.Add(int64(len(b)))
+			time.Sleep(time.Duration(len(b)) * time.Second / bytesPerSecond)
+			return b, false
+		}}
+		began := time.Now()
+		newHost(t, vfs.NewMem(), source.people, newNetwork(t, source, map[string]quirks{"a": narrow})).join(source, size)
+		known.Bug(t, "needed-voter-far-behind", func() error {
+			return known.Excess("the wait", time.Since(began), bound, bound+time.Duration(sent.Load())*time.Second/bytesPerSecond)
+		})
 	})
 }
 

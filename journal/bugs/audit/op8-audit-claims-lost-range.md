@@ -10,6 +10,6 @@ After an accepted loss, `audit BUCKET --since TIME` exits 0 and says "This expor
 
 It showed in 2 of 2 runs. The control audits an export that has the range, and passes.
 
-**Open.** No fix has been tried.
+**Fix.** The report leaves out the ranges that its source lacks.
 
-**Test.** `scripts/known-issues op8-audit-claims-lost-range`.
+**Test.** `TestStatesLostPastALossMendFromASnapshotInABucket` audits a real bucket from a time past the loss.

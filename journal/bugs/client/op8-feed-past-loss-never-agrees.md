@@ -11,6 +11,8 @@ With `--old` (lead F7) the ledger began on 0.2.0, and the feed starts after the 
 
 Each form showed in 2 of 2 runs. The controls replace no disk, and pass.
 
-**Open.** No fix has been tried.
+**Fix.** An answer depends only on what has survived. Every node ends a feed at the range, whatever its index knows. Each record of the index for entries from before version 3 names the losses under which it was made, and is made again when those change, also when a range returns.
 
-**Test.** `scripts/known-issues op8-feed-past-loss-never-agrees`.
+**Cost.** After such a loss the old entries are read once more.
+
+**Tests.** `TestAFeedEndsAtALossWhateverTheIndexKnows` and `TestTheIndexListsABystanderFromBeforeVersion3`.

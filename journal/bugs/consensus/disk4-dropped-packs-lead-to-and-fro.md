@@ -28,4 +28,9 @@ The manual excepts the wait for a snapshot from the bound, so the story allows t
 
 **Cost.** If the leader has dropped what a needed voter lacks, writes now wait for a snapshot even where another voter has the range on its disk. Two voters of 0.4.0 can still pass the lead between them.
 
-**Still open.** [A second reader](../../checks/storage-fixes-tested.md) found that the brief does not excuse the story's 2.28 s, which are nearly all timers. So the story is held to 2 s again, as the expected failure `needed-voter-awaits-snapshot`.
+**The wait** (`needed-voter-awaits-snapshot`). [A second reader](../../checks/storage-fixes-tested.md) found that the story's 2.28 s were nearly all timers, and held it to 2 s again.
+The voter now takes commit to stand still after 400 ms, and not 1 s, and the story passes. A false alarm only has the sources pin their states.
+
+**The limit** (`needed-voter-far-behind`). A voter must check what it signs, so it needs the state or the entries, and a large state takes its time. On real nodes with a pack's worth of records, a write was saved 2.1 s after the voter's start.
+
+The script of this bug is in `testdata/fixed`. It needs `shared_for_tests`, since every voter must drop its packs.

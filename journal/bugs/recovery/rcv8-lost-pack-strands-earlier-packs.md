@@ -16,6 +16,8 @@ By the code, all packs under the same subtree of the edge are hit, which can be 
 
 **Runs.** It showed in 2 of 2, one of them with `--disk`. `--control` loses the first pack, and holds. With `BUNDLE=400000` or `BUNDLE=524256` only 32 entries are lost, and the first pack gives receipts. A run takes about 3 minutes, and needs `weed`.
 
-**Open.** No fix has been tried.
+**Fix.** A node reads the bucket's outlines whenever it lacks more than the accepted losses, and outlines reach up to the tree's edge. The base also [carries the hashes of all packs](../../decisions/keepers.md#the-hashes-of-lost-packs) that a pooled disk knows, which covers a pack that is missing with no vote.
 
-**Test.** `scripts/known-issues rcv8-lost-pack-strands-earlier-packs`.
+**Limit.** If 0.5.0 accepted the loss of three or more whole packs in a row, and every disk is lost before the upgrade, a hash may be in no bucket.
+
+**Tests.** `TestAfterARecoveryALostPackStrandsNoEarlierOne` and `TestABaseCarriesTheHashesOfEarlierPacks`.

@@ -1,4 +1,4 @@
-# A bucket that is deleted before a node's first question passes for another account (open)
+# A bucket that is deleted before a node's first question passes for another account
 
 **Found by** a model, while fixing [the later deletion](rcv7-deleted-bucket-unshares-account.md).
 
@@ -9,6 +9,6 @@ It asks again every 5 s, so both are warned once the bucket is back. What both h
 
 **What was tried.** Never believing that answer cures the case, and fails `TestTwoMembersOwnServersUnderOneLocalName`. It brings back [two private servers that count as one](sto6-own-servers-called-one.md), and one of their nodes then drops nothing.
 
-**What would fix it.** A denial should count only if the other node has read its own object both before and after it. Claims do not say when a bucket last answered, so that changes what nodes send and save. It was not built, so shortly before the release.
+**Fix.** Nodes no longer ask about accounts. Under [the rule of keepers](../../decisions/keepers.md), no answer of a bucket's server lets a node drop a pack that half of the voters lack.
 
-**Test.** `TestABucketThatIsDeletedBeforeTheFirstQuestion` is the expected failure. It also demands that the verdict is corrected when the bucket returns.
+**Test.** `TestTheHistoryOutlivesEveryBucketAndAMinority`. The expected failure went with the code that it tested.

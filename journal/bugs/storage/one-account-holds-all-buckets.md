@@ -18,10 +18,12 @@ The first fix had rejected owners because a server may give one for all its cust
 
 **Rejected.** The header `x-amz-expected-bucket-owner` only confirms an account's number that the caller already has, so operators would have to type it in.
 
-**What stays open** (`one-admin-over-all-accounts`). A provider, or the administrator of several accounts, can empty them all. No fix is possible in a node:
+**What stayed open** (`one-admin-over-all-accounts`). A provider, or the administrator of several accounts, can empty them all. No fix is possible in a node:
 it sees only the answers to its own key, and those are the same whether or not another key may delete. For the same reason one private server under two host names counts as two.
 
 **Tests.** `TestBucketsUnderOneAccount` had this case as its expected failure. Its nodes now take the history back, and it outlives the buckets. `TestWhichBucketsHaveOneOwner` has the hosts.
 The keys `n1` to `n99` of `scripts/s3-server` were all of one account, and now have one each, as have the tests' buckets.
 
 **Cost.** Members at one host that names no owners, or one for all, count as one account. A liar can guess such an account, and so stop a node's further drops, with a warning that names it.
+
+**Closed** by [the rule of keepers](../../decisions/keepers.md), which trusts no bucket to fail apart from another. In `TestTheHistoryOutlivesEveryBucketAndAMinority` five nodes have buckets of their own, and none may drop a pack. One key then deletes them all.

@@ -11,6 +11,6 @@ The node still reports `bucket-shared` 25 s later, and after a restart. By the m
 
 **Runs.** It showed in 2 of 2. `--control` answers 503, and holds. A run takes about 90 s, and needs `weed`. All traffic stays on loopback.
 
-**Open.** No fix has been tried.
+**Fix.** Under [the rule of keepers](../../decisions/keepers.md) a node never asks for another's object, and buckets that seem shared stop nothing.
 
-**Test.** `scripts/known-issues rcv8-one-refusal-shares-account-for-good`.
+**Test.** In `TestPacksComeBackWhenTheKeepersShareShrinks` two nodes drop their packs though they really share a bucket. Under 0.5.0 only the first does.

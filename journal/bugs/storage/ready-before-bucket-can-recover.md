@@ -1,4 +1,4 @@
-# Past an accepted loss, a node is ready before its bucket can serve a recovery (open)
+# Past an accepted loss, a node is ready before its bucket can serve a recovery
 
 **Found by** a model, while adding [tails](../recovery/idle-bucket-ends-before-snapshot.md).
 
@@ -14,12 +14,10 @@ So the gap is a moment with a sound bucket, but lasts as long as a refusal does.
 
 **Cause.** `Node.Unsettled` waits only for the snapshot. The keeper stores the short packs, the tail and the outlines afterwards, and only logs a failure of the last two.
 
-**Why it is open.** No fix was built. Readiness would have to wait for the keeper's plan, and by the code that can keep a sound node from being ready, which stops an upgrade:
+**Rejected.** To wait for the short packs too. They are wanted anew for each periodic snapshot, a recovered node uploads them all again, and some get no job at all, so a sound node could stay unready.
 
-- Short packs are wanted anew for each periodic snapshot, and for each bundle of the 4,096 entries after it.
-- A recovered node trusts no short pack that it has not read since its start, so it uploads them all again.
-- A segment that has a pack which cannot be checked yet gets no job at all.
+**Fix.** The tail now has all entries from the snapshot's bundle to its certificate, so a recovery needs no short pack. The task that checks the snapshot stores the tail and the outlines, and only then does the snapshot count.
 
-A fix should remember the last snapshot whose supplements were all stored, and wait only while that one precedes the loss.
+The first version forgot for which losses it had stored the proof. Once snapshots came before the vote, a node was ready at the vote and stored the outlines up to 10 s later. It now remembers.
 
-**Test.** `TestReadinessPastALossWhileTheBucketHasOnlyTheSnapshot` is the expected failure.
+**Test.** `TestANodeIsReadyPastALossOnlyWithTheSnapshotsTail`.

@@ -1,4 +1,4 @@
-# Past a lost range, states that are damaged in the same rows do not come back (open)
+# Past a lost range, states that are damaged in the same rows do not come back (a limit)
 
 **Known from** [the fix for damaged states](bad-page-destroys-all-rows.md), which left it.
 
@@ -26,10 +26,12 @@ It removes an older snapshot only once the new one has matched the ledger.
 A pin would not do, since it shares the store's files. The archive is the place, because a snapshot is of use only with the history after it, and because the state's volume is the one whose loss it must outlast.
 All nodes write theirs at the same moment, and a full disk stops a node. So a node begins only with twice the state's size and 256 MiB free, and is otherwise not ready.
 
-**Until then it stays open.** The rows are nowhere. To go on without them would take a vote that accepts their loss, and no node is up to count it. The nodes keep the damaged states, and an export that has the range lets them replay.
+**Before the vote** a node now stores its snapshot too, as soon as a majority has answered and no node in reach holds the range. It removes that from its archive if the range comes back while it runs. A block with one wrong bit is mended as a last resort.
+
+**The limit** is rows that are destroyed everywhere before that upload, as [checked](../../checks/same-rows-limit.md). To go on without them would take a vote, and no node is up to count it. The nodes keep the damaged states, and say what they lack.
 
 **Tests.** `TestStatesDamagedInTheSameRowsPastAnAcceptedLossMendWithNoBucket` damages the same rows on three real nodes, and then removes every state and all snapshots but one. On the old code it failed, since no node stored a snapshot.
 `TestStatesDamagedInTheSameRowsPastALossMendFromABucket` does the first with a bucket, and `TestASnapshotNeverFillsTheDiskAndItsLackIsReported` has a full disk.
-`TestStatesDamagedInTheSameRowsAreKept` has no accepted loss and so no copy of the rows. It is expected to fail, as `same-rows-damaged-past-a-loss`.
+`TestStatesDestroyedInTheSameRowsAreKeptAndRefused` has the limit, and `TestStatesAreSafeBeforeTheMembersAcceptALoss` the refusal and the early snapshot on real nodes.
 
 **Cost.** After an accepted loss, the archive holds one compressed copy of the state for good.

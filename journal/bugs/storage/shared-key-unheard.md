@@ -12,9 +12,11 @@ It forgets them if its own bucket has another owner at a start, since the others
 **Where else.** The first node by name could drop under an account where a later node had dropped before, as when it joined afterwards. Each claim now says whether its node has remote packs, and the first waits if so.
 A node of 0.4.0, which refuses the question, counted as separate, and is now unheard.
 
-**What stays open** (`two-share-account-after-drops`). Two members that come under one account after they have compared, and have dropped packs, are warned and still count twice.
+**What stayed open** (`two-share-account-after-drops`). Two members that come under one account after they have compared, and have dropped packs, are warned and still count twice.
 Only fetching the packs back would end that. But a claim cannot be proved, so one member could then fill the disks of all whose accounts it can guess. With two other members' claims the packs do come back.
 
 **Tests.** `TestNothingIsDroppedUntilEveryVoterHasBeenHeard` has the case that was the expected failure. `TestTheFirstNodeOfAnAccountWaitsForOneThatHasDroppedPacks` has the late first node.
 
 **Cost.** A node with a new bucket or disk keeps history on its disk for as long as a voter has been down, or without its bucket, ever since. No packs are dropped while a voter runs 0.4.0. A dishonest voter can stop a new node's drops by silence, until it is retired.
+
+**Closed** by [the rule of keepers](../../decisions/keepers.md). What becomes of the buckets after a drop no longer matters. In `TestPacksComeBackWhenTheKeepersShareShrinks` the nodes share one bucket, and it is deleted.

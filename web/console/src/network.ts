@@ -48,10 +48,10 @@ function verdict({ margin }: Status, missing: number, unsigning?: string): Conte
 }
 
 function historyWarning({ history, leader }: Status): Content {
-  if (!leader || 2 * history.copies > history.voters) return null;
+  if (!leader || (2 * history.copies > history.voters && 2 * history.disks >= history.voters)) return null;
   const holders = [...(history.holders ?? []), ...(history.others ?? [])];
   if (history.lost?.length) return notice("bad", "No node in reach holds some of the history.", "Start a node that does, or fill it in from an export.");
-  return notice("warn", "Some of the history is not seen on a majority of the voters.", `Keep ${holders.join(", ")} running, and wipe no node.`);
+  return notice("warn", "Some of the history is seen on too few disks.", `Keep ${holders.join(", ")} running, and wipe no node.`);
 }
 
 function summary(status: Status, nodes: NodeStatus[], unsigning?: string): Content {
