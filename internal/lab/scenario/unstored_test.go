@@ -32,6 +32,8 @@ func TestAProfileThatCannotStoreItsSessionWritesButShowsNoRead(t *testing.T) {
 		bank1 3 anchor --node n1 => withheld
 		bank1 3 feed => withheld
 		bank1 0 record get key --ephemeral => value`)
+	put := d.gateway("bank1")("/v1/records/put", "ref-1", map[string]any{"id": "key", "value": []byte("new")})
+	d.equal("a write at the gateway", put.Result, "saved")
 
 	c := must(client.Open(d.Profile("bank1"), client.Options{}))
 	defer c.Close()

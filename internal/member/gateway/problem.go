@@ -64,7 +64,7 @@ func (c *call) problemOf(err error) *Problem {
 // isTrouble tells whether a "not now" comes from the network, and not from a rule or from the guard on votes.
 func isTrouble(e *client.Error) bool {
 	switch e.Rule {
-	case client.RuleBusy, client.RuleNoLeader, client.RuleNoAnswer, client.RuleBadAnswer, client.RuleUnconfirmed, client.RuleForbidden, client.RuleClosed, client.RuleCannotSign, "unavailable", "expired":
+	case client.RuleBusy, client.RuleNoLeader, client.RuleNoAnswer, client.RuleBadAnswer, client.RuleUnconfirmed, client.RuleForbidden, client.RuleClosed, client.RuleUnstored, client.RuleCannotSign, "unavailable", "expired":
 		return true
 	}
 	return e.Rule != client.RuleNoNode && e.Unwrap() != nil // it ran out of time
