@@ -18,7 +18,9 @@ type doubts struct {
 }
 
 func (v *verification) doubtsOf(p *receipt.Proved) doubts {
-	reaches := v.export != nil || v.anchor != nil && v.anchor.Certificate.Size >= p.Checkpoint.Size || v.joinsProfile(p)
+	// A profile that ends at the receipt may only have stopped there, as when it wrote last before a disaster.
+	later := v.joinsProfile(p) && v.newest.Size > p.Checkpoint.Size
+	reaches := later || v.export != nil || v.anchor != nil && v.anchor.Certificate.Size >= p.Checkpoint.Size
 	d := doubts{Unchecked: !reaches && !p.KeptByOrder}
 	for _, set := range p.Sets {
 		d.WeakSet = cmp.Or(d.WeakSet, governance.SetWeakness(set))

@@ -69,7 +69,7 @@ func TestVerifyGoesByWhatTheProfileHasVerified(t *testing.T) {
 		{"an older receipt, in JSON", latest, "./issue.json --json", 0, `"not_checked_against_later_history":true`},
 		{"an older receipt, with a proof", latest, "./issue.json --proof ./older-than-anchor.proof.json", 0, "Valid"},
 		{"a proof up to nothing that is known", "", "./issue.json --proof ./older-than-anchor.proof.json", exitWrongCall, "needs --anchor"},
-		{"the profile's own checkpoint", latest, "./at-anchor.json", 0, "Valid"},
+		{"the profile's own checkpoint", latest, "./at-anchor.json", 0, unchecked},
 	} {
 		status, said := verifyAs(t, profileAt(t, test.anchor), test.line)
 		if status != test.status || !strings.Contains(said, test.says) || strings.Contains(said, unchecked) != (test.says == unchecked) {

@@ -41,7 +41,7 @@ In both cases the genesis and the receipt are the same bytes as in a history in 
 **The defaults.** `verify` already used the profile's recovery order. But with a profile that had verified a set's retirement, it still passed a receipt which that set had signed past its end. The argument does not cover that, and the known issue hid it.
 `verify --as` now goes by the profile's changes of nodes. It also compares the receipt with the profile's newest checkpoint, if the two have one size or `--proof` joins them. `TestVerifyGoesByWhatTheProfileHasVerified` has these cases.
 
-A false *past*, which ends before the retirement, fits the lineage, and only a consistency proof exposes it. So wherever no anchor, export or checkpoint reaches the receipt, `verify` says "not checked against later history".
+A false *past*, which ends before the retirement, fits the lineage, and only a consistency proof exposes it. So wherever no anchor, export or later checkpoint reaches the receipt, `verify` says "not checked against later history".
 
 ## Old enlistments
 
