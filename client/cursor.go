@@ -49,8 +49,7 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 		return c.Pin(query), nil
 	} else if feed == own {
 		query.pin = newPin(era)
-		_, err := c.judgePlace(c.life, query, c.Order())
-		return query, err
+		return query, c.refuseVoid(query)
 	}
 	what := "ledger"
 	if ledger, _, _ := strings.Cut(own, "."); strings.HasPrefix(feed, ledger) {

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -73,29 +72,60 @@ func TestALateMarkOfAVoidEventThatTheNewFeedHasPassed(t *testing.T) {
 	}
 }
 
-// The reader has seen 8 entries, of which the chosen side shares 4.
+// undoFrom returns the position from which a cursor's reader is told to undo, or 0 if it may go on.
+func undoFrom(t *testing.T, c *client.Client, cursor client.Cursor) (undo uint64) {
+	query, err := c.Resume(client.Query{}, cursor)
+	if err == nil {
+		_, err = c.Entries(t.Context(), query)
+	}
+	_, advice, _ := strings.Cut(fmt.Sprint(err), "What it has read from position ")
+	if _, unread := fmt.Sscan(advice, &undo); err != nil && unread != nil {
+		t.Fatalf("the cursor is not told what to undo: %v", err)
+	}
+	return undo
+}
+
+// The profile has verified the sizes 4, 6, 8, 10 and 12, and the base has 8 entries. Its client has been closed meanwhile.
 func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		for i := range 3 {
-			save(t, c, record(i))
-		}
-		cursor := c.CursorAt(client.Query{From: 8})
-		c.TakeUp(f.recoverBeside(4, 6, 6))
-		known.Bug(t, "reader-of-dropped-fork-misled", func() error {
-			query, err := c.Resume(client.Query{}, cursor)
-			if err == nil {
-				_, err = c.Entries(t.Context(), query)
-			}
-			var undo uint64
-			_, advice, _ := strings.Cut(fmt.Sprint(err), "What it has read from position ")
-			if _, unread := fmt.Sscan(advice, &undo); unread != nil {
-				return errors.Join(errors.New("the cursor is not told what to undo"), err)
-			} else if undo > 4 {
-				return known.Symptom("the fork began at 4, and the reader is told to undo from %d", undo)
-			}
-			return nil
+	for name, c := range map[string]struct {
+		shared, from, undo uint64
+		oneRoot            bool // as a profile of 0.5.0 has
+	}{
+		"past the base":                {shared: 4, from: 12, undo: 4},
+		"within the base":              {shared: 4, from: 7, undo: 4},
+		"before the fork":              {shared: 4, from: 4},
+		"a fork before every root":     {shared: 2, from: 12, undo: 1},
+		"no fork":                      {shared: 8, from: 12, undo: 8},
+		"no fork, and within the base": {shared: 8, from: 7},
+		"no root lies within the base": {shared: 4, from: 12, undo: 1, oneRoot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				f, dir := newFakes(t), t.TempDir()
+				reader := f.open(dir, client.Options{})
+				for i := range 5 {
+					save(t, reader, record(i))
+				}
+				cursor := reader.CursorAt(client.Query{From: c.from})
+				if _ = reader.Close(); c.oneRoot {
+					_ = os.Remove(filepath.Join(dir, "trail"))
+				}
+				f.installBeside(dir, c.shared, 8)
+				if undo := undoFrom(t, f.open(dir, client.Options{}), cursor); undo != c.undo {
+					t.Errorf("the reader is told to undo from %d, and not from %d", undo, c.undo)
+				}
+			})
 		})
-	})
+	}
+}
+
+// installBeside installs in a profile the order of a certified base that shares some entries with the ledger.
+func (f *fakes) installBeside(dir string, shared, size uint64) {
+	same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
+	trust := f.recoverBeside(shared, size, size, same.Encode()...)
+	if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
+		panic(err)
+	}
 }
 
 // closedOverARecovery returns a profile that has seen 8 entries, of which the base shares some.
@@ -106,11 +136,7 @@ func closedOverARecovery(t *testing.T, shared uint64) (*fakes, string) {
 		save(t, c, record(i))
 	}
 	_ = c.Close()
-	same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
-	trust := f.recoverBeside(shared, 12, 12, same.Encode()...)
-	if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
-		t.Fatal(err)
-	}
+	f.installBeside(dir, shared, 12)
 	return f, dir
 }
 
@@ -186,7 +212,7 @@ func TestAPipeWhoseUnmarkedEventsLayOnADroppedFork(t *testing.T) {
 		following := unanswered.Follow(ctx)
 		_, atStart := feed.Open(t.Context(), c, client.Query{}, cursor)
 		for _, err := range []error{following, atStart, running.CatchUp(t.Context())} {
-			if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 1 on") {
+			if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 4 on") {
 				t.Errorf("the reader is told: %v", err)
 			}
 		}
@@ -220,7 +246,7 @@ func TestAReaderOfAForkWhoseSidesAreEquallyLong(t *testing.T) {
 		if err == nil {
 			_, err = c.Entries(t.Context(), query)
 		}
-		if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 1 on") {
+		if !strings.Contains(fmt.Sprint(err), "the other side of a fork. What it has read from position 4 on") {
 			t.Errorf("a reader of the side that was given up is told: %v", err)
 		}
 	})

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
+	"tidewater.example/tidewater/client/internal/trail"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -42,9 +45,9 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 	if query.pin == nil || *query.pin.Load() == era(order) {
 		return nil
 	}
-	unproved, err := c.judgePlace(ctx, query, order)
-	if err == nil && unproved.Size > 0 {
-		err = c.checkNoFork(ctx, query, unproved)
+	verdict, err := c.judgePlace(ctx, query, order)
+	if err == nil {
+		err = c.checkKept(ctx, query, verdict)
 	}
 	if err == nil {
 		query.pin.Store(new(era(order)))
@@ -52,51 +55,98 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 	return err
 }
 
-// judgePlace refuses a pinned query that the orders do not show to stand. It asks no node. It returns the checkpoint under
-// which the reader read, if the orders cannot tell on which side of a fork that lies.
-func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Trust) (unproved merkle.Prefix, err error) {
+// refuseVoid refuses a pinned query that the orders do not show to stand. It takes a node to say how much the reader must undo.
+// If none answers soon, the refusal is left to the query's first call.
+func (c *Client) refuseVoid(query Query) error {
+	verdict, err := c.judgePlace(c.life, query, c.Order())
+	if err != nil || verdict.stands {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.life, forkPatience)
+	defer cancel()
+	if err := c.checkKept(ctx, query, verdict); hasRule(err, RulePastBase) {
+		return err
+	}
+	return nil
+}
+
+// placeVerdict is what the orders say of a reader's place. They take for granted that the history had no fork.
+type placeVerdict struct {
+	stands bool
+	kept   uint64     // how many of the reader's entries the base has
+	base   entry.Base // of the order that ended the reader's era; zero if that era has been replaced
+	// trail has the checkpoints under which the reader read. It is empty if no fork needs to be sought, or none can be.
+	trail trail.Trail
+}
+
+// judgePlace compares a pinned query with the orders. It asks no node.
+func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Trust) (v placeVerdict, err error) {
 	present, pinned := installed.EraOf(order), *query.pin.Load()
 	if pinned == present.Name() {
-		return unproved, nil
+		return placeVerdict{stands: true}, nil
 	}
 	then, follows := present.Back(pinned)
 	if !follows {
 		then, err = onDisk(ctx, c.disk, func() (installed.Era, error) { return installed.Replaced(c.profile.Dir, c.genesis, pinned) })
 		if hasRule(err, ruleProfile) {
-			return unproved, err
+			return v, err
 		} else if err != nil {
-			return unproved, errorf(Refused, RuleCursor, "the cursor is from after a recovery whose order this profile lacks (%v). If that order is the newest, install it with "+
+			return v, errorf(Refused, RuleCursor, "the cursor is from after a recovery whose order this profile lacks (%v). If that order is the newest, install it with "+
 				"'tidewater recover install'. If the installed order has replaced it, what was read since is void, and a profile that has had both orders says from where", err)
 		}
 	}
-	seen, err := c.seen(ctx, pinned)
+	seen, err := c.trailOf(ctx, pinned)
 	if err != nil {
-		return unproved, err
+		return v, err
 	}
-	switch standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen}); {
-	case standing == receipt.Stands:
-		if follows && query.From > 1 && query.From <= seen.Size {
-			if certified := present[len(then)].Base.Checkpoints[0]; seen.Size <= certified.Size && seen != certified {
-				unproved = seen
-			}
+	standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen.Newest()})
+	if v.stands, v.kept = standing == receipt.Stands, kept; follows {
+		v.base = present[len(then)].Base
+		if query.From > 1 && query.From <= seen.Newest().Size { // Otherwise another profile has done the reading.
+			v.trail = seen
 		}
-		return unproved, nil
-	case follows && kept == present[len(then)].Base.Size:
-		return unproved, c.errPastBase(query, kept, fmt.Sprintf("its first %d entries", kept), "is void")
-	default:
-		return unproved, c.errPastBase(query, kept, fmt.Sprintf("a log that is known to share only its first %d entries with the reader's", kept), maybeVoid)
 	}
+	return v, nil
 }
 
 const maybeVoid = "may be void, and what is not will come again"
 
-// checkNoFork refuses a query if the present history lacks the checkpoint under which its reader read.
-func (c *Client) checkNoFork(ctx context.Context, query Query, seen merkle.Prefix) error {
-	lacks, err := c.historyLacks(ctx, seen)
-	if lacks {
-		return c.errPastBase(query, 1, "the other side of a fork", maybeVoid)
+// checkKept refuses a query whose reader may have handled entries that the present history lacks. An order does not say whether
+// the history had forked, so the reader keeps only what lies under a checkpoint of its own that is shown to be kept.
+func (c *Client) checkKept(ctx context.Context, query Query, v placeVerdict) error {
+	proved, forked, err := c.newestKept(ctx, v)
+	switch {
+	case err != nil:
+		return err
+	case forked && proved < query.From:
+		return c.errPastBase(query, proved, "the other side of a fork", maybeVoid)
+	case v.stands:
+		return nil
 	}
-	return err
+	if len(v.trail) > 0 {
+		v.kept = min(v.kept, proved)
+	}
+	if v.kept == v.base.Size {
+		return c.errPastBase(query, v.kept, fmt.Sprintf("its first %d entries", v.kept), "is void")
+	}
+	return c.errPastBase(query, v.kept, fmt.Sprintf("a log that is known to share only its first %d entries with the reader's", v.kept), maybeVoid)
+}
+
+// newestKept returns the size of the trail's newest checkpoint that the order lists or a node proves, or else that of the
+// genesis. It also tells whether the certified part of the base has another root than a later checkpoint.
+func (c *Client) newestKept(ctx context.Context, v placeVerdict) (size uint64, forked bool, err error) {
+	for _, seen := range slices.Backward(v.trail) {
+		if slices.Contains(v.base.Checkpoints, seen) {
+			return seen.Size, forked, nil
+		} else if seen.Size > v.base.Certified() || seen.Size <= 1 {
+			continue
+		}
+		if lacks, err := c.historyLacks(ctx, seen); !lacks {
+			return seen.Size, forked, err
+		}
+		forked = true
+	}
+	return 1, forked, nil
 }
 
 // historyLacks tells whether a node proves that the present history has another root at a checkpoint's size.

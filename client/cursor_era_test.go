@@ -30,7 +30,7 @@ func TestACursorGoesOnOnlyIfItsEntriesAreKept(t *testing.T) {
 		"beside the tail":       {4, 4, 10, "from position 4 on may be void", client.Recovery{Position: 10, PastBase: true, InDoubt: true}},
 		"past the tail":         {4, 4, 6, "from position 4 on may be void", client.Recovery{Position: 6, PastBase: true}},
 		"past the base":         {6, 6, 6, "from position 6 on is void", client.Recovery{Position: 6, PastBase: true}},
-		"on a fork":             {4, 12, 12, "from position 1 on may be void", client.Recovery{Position: 12, PastBase: true}},
+		"on a fork":             {4, 12, 12, "from position 4 on may be void", client.Recovery{Position: 12, PastBase: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var told client.Recovery

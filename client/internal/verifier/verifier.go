@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater/client/internal/rising"
+	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
@@ -25,7 +26,7 @@ type Verifier struct {
 	largest rising.Size
 
 	mu     sync.Mutex
-	byEra  map[string]merkle.Prefix              // the largest checkpoint that has passed Check in each
+	byEra  map[string]trail.Trail                // of the checkpoints that have passed Check in each
 	recent [251]*Certified                       // by size, modulo a prime so that batches of any regular length spread
 	parsed [251]atomic.Pointer[certificateFrame] // by hash
 }
@@ -46,7 +47,7 @@ type Certified struct {
 
 // New returns a verifier that begins with the lineage of a trust.
 func New(trust *receipt.Trust) *Verifier {
-	v := &Verifier{byEra: map[string]merkle.Prefix{}}
+	v := &Verifier{byEra: map[string]trail.Trail{}}
 	v.trust.Store(trust)
 	return v
 }
@@ -61,15 +62,25 @@ func (v *Verifier) Largest() uint64 { return v.largest.Load() }
 func (v *Verifier) LargestOf(era string) merkle.Prefix {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.byEra[era]
+	return v.byEra[era].Newest()
+}
+
+// TrailOf returns some of the checkpoints that have passed Check in the era of a name, and always the largest.
+func (v *Verifier) TrailOf(era string) trail.Trail {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Clone(v.byEra[era])
 }
 
 func (v *Verifier) note(era string, c *entry.Certificate) {
 	v.largest.Raise(c.Size)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if c.Size > v.byEra[era].Size {
-		v.byEra[era] = merkle.Prefix{Size: c.Size, Root: c.Root}
+	if t := v.byEra[era]; c.Size > t.Newest().Size {
+		if len(t) >= 2*trail.Length {
+			t = trail.Merge(t)
+		}
+		v.byEra[era] = append(t, merkle.Prefix{Size: c.Size, Root: c.Root})
 	}
 }
 
