@@ -39,7 +39,7 @@ func (n *node) lookUpAcceptance(ctx context.Context) error {
 	}
 	roster, err := recovery.RosterOn(ctx, n.home.Genesis, n.register.Installed(), n.home.DataDir, entry.TimeOf(time.Now()))
 	if err != nil {
-		return fmt.Errorf("%w. Its own ledger might show that they have, but could not be read (%w): mend that, and start it again", objection, err)
+		return fmt.Errorf("%w. Its own ledger might show that they have, but could not be read (%w): start another new voter on this release, or mend that and start it again", objection, err)
 	}
 	n.register.AdmitCodes(roster)
 	return n.checkAccepted()

@@ -42,6 +42,8 @@ type greeting struct {
 	Copies   []string `json:"copies,omitempty"`
 	// Proof shows the sender's admission to a node that lags. The genesis needs none, and a long one follows in pages.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
+	// Accepted stands in for a proof just after a recovery. It has the releases that the sender's own ledger accepts.
+	Accepted []governance.Code `json:"accepted,omitempty"`
 	// Knows tells both sides whether such pages follow.
 	Knows knowledge `json:"knows"`
 	// Compresses says that the sender compresses a long link, if the other side says so too.
@@ -76,7 +78,7 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 	known := m.Register.known.Load()
 	ours := greeting{
 		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(),
-		Knows: m.Register.knowledge(known), Compresses: true, Datagrams: m.socket != nil,
+		Knows: m.Register.knowledge(known), Accepted: known.accepted, Compresses: true, Datagrams: m.socket != nil,
 	}
 	if known.short {
 		ours.Proof = known.proof
@@ -161,6 +163,7 @@ func (m *Mesh) admit(g greeting, key sig.PublicKey) error {
 			return fmt.Errorf("its proof of the directory: %w", err)
 		}
 	}
+	m.Register.hearCodes(g, m.Report.Code)
 	directory := m.Register.Directory()
 	if err := checkReport(directory, m.Report, g.bulk); err != nil {
 		return fmt.Errorf("this node is not admitted: %w", err)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +24,7 @@ type Register struct {
 	id        entry.ID
 	path      string
 	installed *receipt.Trust
+	unproved  *governance.Directory // of the genesis or the recovery order
 
 	learning sync.Mutex
 	trust    atomic.Pointer[receipt.Trust] // it is ahead of known while pages arrive
@@ -40,6 +40,8 @@ type listing struct {
 	proof     *protocol.DirectoryReply // nil for the genesis
 	short     bool                     // the proof fits in a greeting
 	replaced  chan struct{}
+	// accepted has the releases that the node's own ledger accepts, as long as the directory is that of a recovery order.
+	accepted []governance.Code
 }
 
 func newListing(directory *governance.Directory, proof *protocol.DirectoryReply) *listing {
@@ -54,9 +56,9 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &Register{id: genesis.ID(), path: path, installed: trust}
+	r := &Register{id: genesis.ID(), path: path, installed: trust, unproved: installed.Directory(trust, genesis)}
 	r.trust.Store(trust)
-	r.known.Store(newListing(installed.Directory(trust, genesis), nil))
+	r.known.Store(newListing(r.unproved, nil))
 	if text, err := os.ReadFile(path); err == nil {
 		proof, err := protocol.ParseJSON[protocol.DirectoryReply](text)
 		if err == nil {
@@ -108,21 +110,6 @@ func (r *Register) Save() error {
 		r.saved = known.hash
 	}
 	return nil
-}
-
-// AdmitCodes adds to the directory of a recovery order the releases that the recovered ledger accepts, since the order names only
-// those on the new nodes' cards. It ignores a roster of other nodes, and never changes a directory that has been proved.
-func (r *Register) AdmitCodes(own *governance.Roster) {
-	r.learning.Lock()
-	defer r.learning.Unlock()
-	old, order := r.known.Load(), r.installed.Order()
-	if old.proof != nil || order == nil || own == nil || !own.Current.Equal(order.Set) {
-		return
-	}
-	// The order's codes stay, so this never passes for the ledger's own directory, which has yet to be proved.
-	d := old.directory
-	r.known.Store(newListing(&governance.Directory{Nodes: d.Nodes, Platforms: d.Platforms, Codes: slices.Concat(d.Codes, own.Codes)}, nil))
-	close(old.replaced)
 }
 
 // learnPage takes the page that follows so many links, and returns how many the next follows. The links are
