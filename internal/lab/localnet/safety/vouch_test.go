@@ -96,6 +96,20 @@ func TestLostCountersAreNamedAndTheirDisksCanBeVouchedFor(t *testing.T) {
 	r.expectSaved("key", "saved")
 }
 
+// The archive is on a volume that stays, so its label knows of both disks. The node has signed a write on the new one.
+func TestNobodyCanVouchForADiskThatTheNodeHasReplaced(t *testing.T) {
+	r := startRig(t)
+	data, volume, former := r.DataDir("n1"), r.NodeDir("n1")+"/volume", r.NodeDir("n1")+"/former"
+	archive := filepath.Join(data, "ledger", "archive")
+	r.check(r.Stop("n1"), os.Rename(archive, volume), os.Symlink(volume, archive), r.Up(r.within(time.Minute)), r.Stop("n1"))
+	r.check(os.Rename(data, former), os.MkdirAll(filepath.Dir(archive), 0o700), os.Symlink(volume, archive))
+	r.check(r.Up(r.within(time.Minute)), r.Stop("n3"))
+	r.save(r.client("bank1"), "key", "saved")
+	r.check(r.Kill("n1"), os.RemoveAll(data), os.Rename(former, data))
+	r.removeCounter("n1")
+	r.vouch(1, "old copy", "n1", "disk")
+}
+
 // killFollowersFirst stops all nodes, so that the leader's disk has all that the followers have signed. It returns the followers.
 func (r *rig) killFollowersFirst() []string {
 	leader := r.leader()
