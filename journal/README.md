@@ -27,6 +27,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Relays](decisions/relays.md) | The leader sends one copy of its entries to each far region, where a voter passes it on, and each follower keeps its own stream. |
 | [A joiner is fed by a neighbour](decisions/neighbours.md) | The leader names a voter in a joiner's region, and the joiner asks that voter for committed entries. |
 | [Recovery orders](decisions/recovery-orders.md) | After a lost majority the members sign a second genesis for new nodes. Nobody believes one for its signatures alone. |
+| [Committed entries outrank any tail](decisions/committed-entries-outrank-tails.md) | One predicate judges a recovery's base against every pooled log. |
 | [What a recovering node costs](decisions/recovering-nodes.md) | After an outage the leader first feeds only the majority that commit needs. Its skipping of certified signatures [was undone](bugs/consensus/majority-commits-unsigned-write.md). |
 | [Clocks that jump](decisions/ledger-time.md) | A node checks its wall clock against the monotonic one, and a leader waits before ledger time crosses a gap of over a day. |
 | [The voters' clocks go in the log](decisions/voters-clocks.md) | Dates follow the voters' signed clocks, ledger time is held after a jump, and a deadline needs the signer's clock too. |
@@ -253,6 +254,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The operator's tools of 0.5.0, tested again](checks/upgrade-and-recovery-tested.md) | an upgrade under load, and the operator's tools two at a time |
 | [The core under two faults at once, large records and narrow lines](checks/record-with-two-faults.md) | a record with two faults at once, large states, and floods on narrow lines |
 | [Are the changed tests as strict as before?](checks/fault-tests-of-0.5.0.md) | every changed fault test, read by someone who did not write it |
+| [Rows that changed between two damaged copies](checks/rows-that-changed.md) | An argument that no fix exists, which held for one case of three. |
 | [A test of the changes to recovery and buckets since 485f48ad](checks/pool-and-bucket-fixes-tested.md) | the fixes to a plan's sources, joined states and buckets' accounts |
 | [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |
 | [The fixes to wrapped documents and vouching, tested briefly](checks/document-fixes-tested.md) | the fixes to wrapped documents and vouching |

@@ -293,7 +293,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [An operator could vouch for another node's disk if the copy lacked its labels](disks/vouch-takes-unlabelled-copy.md)
 - [An operator could vouch for another node's unlabelled log if the data folder had kept its label](disks/rcv6-vouch-takes-unlabelled-log-folder.md)
 - [An operator could vouch for a disk that its own labels showed to be old](disks/ops7-vouch-takes-known-old-copy.md)
-- [An operator can vouch for a disk that the node has since replaced (open)](disks/rcv8-vouch-takes-replaced-disk.md)
+- [An operator could vouch for a disk that the node had since replaced](disks/rcv8-vouch-takes-replaced-disk.md)
 
 ## Recovery
 
@@ -336,7 +336,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A pack from under a replaced order made a sound bucket fail its audit](recovery/rcv5-replaced-orders-pack-spoils-bucket.md)
 - [A signer on the short side of a fork was told that the base held everything](recovery/rcv5-signers-session-on-fork-passes.md)
 - [A second recovery took its base from a void disk](recovery/rcv5-void-disk-with-other-voters-passes.md)
-- [A reader of the side of a fork that a recovery gave up is told too little](recovery/reader-of-dropped-fork-misled.md)
+- [A reader of the side of a fork that a recovery gave up was told too little](recovery/reader-of-dropped-fork-misled.md)
 - [A plan stopped at a pack whose index had a damaged first page](recovery/sto5-plan-stops-at-bad-first-index-page.md)
 - [A feed that a recovery had stopped suggested a void position](recovery/feed-hints-at-void-position.md)
 - [A kept receipt deep in an uncertified tail was called void](recovery/kept-receipt-deep-in-tail.md)
@@ -377,9 +377,10 @@ Plans and orders after a lost majority, and the history that those make void.
 - [New nodes called entries lost that lay in their buckets' short packs](recovery/rcv7-new-nodes-ignore-buckets-parts.md)
 - [After a recovery, each command waited 2 s for a node whose dial hung](recovery/command-awaits-hanging-dial.md)
 - [After a recovery, a sound pack before a wholly lost pack is unusable](recovery/rcv8-lost-pack-strands-earlier-packs.md)
-- [A replaced order's tail makes a later plan report a fork (open)](recovery/rcv8-replaced-orders-tail-spoils-bucket.md)
-- [In the simulator, a recovery has chosen a base without a root entry that a pooled disk held (open)](recovery/simulated-base-omits-a-root.md)
-- [In the simulator, a change of nodes after a recovery sometimes does not finish (open)](recovery/simulated-rejoin-after-recovery.md)
+- [A replaced order's tail made a later plan report a fork](recovery/rcv8-replaced-orders-tail-spoils-bucket.md)
+- [A plan kept a deposed leader's tail in place of saved writes](recovery/simulated-base-omits-a-root.md)
+- [A wiped voter refused the second of two recovery orders in a row](recovery/simulated-rejoin-after-recovery.md)
+- [A plan could not join states that each lacked a row which had changed between them](recovery/plan-joins-no-rows-that-changed.md)
 
 ## Upgrades
 
@@ -410,7 +411,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [A young ledger's late archive volume is not waited for at the upgrade](upgrades/young-archive-late-at-upgrade.md)
 - [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
 - [A recovered node opened its folder under a release that was not accepted](upgrades/recovered-node-opens-too-soon.md)
-- [Damaged voters of a recovery cannot learn that their release is accepted](upgrades/damaged-new-voters-stay-closed.md)
+- [Damaged voters of a recovery could not learn that their release was accepted](upgrades/damaged-new-voters-stay-closed.md)
 - [A put that had timed out at a node of 0.4.0 replaced a later, confirmed put (open)](upgrades/late-copy-through-old-node.md)
 
 ## Client

@@ -14,15 +14,19 @@ import (
 type watchedTree struct {
 	merkle.Edge
 	roots map[uint64]*merkle.Hash // nil until the tree has had that size
+	last  map[uint64]merkle.Hash  // the last leaf at each of those sizes
 	first uint64                  // the size at which it began; it knows a root below that only if it has been shown one
 }
 
-func newWatchedTree() *watchedTree { return &watchedTree{roots: map[uint64]*merkle.Hash{}} }
+func newWatchedTree() *watchedTree {
+	return &watchedTree{roots: map[uint64]*merkle.Hash{}, last: map[uint64]merkle.Hash{}}
+}
 
 func (t *watchedTree) watch(size uint64) { t.roots[size] = nil }
 
 func (t *watchedTree) watchPool(p *pool.Pool) {
 	for _, log := range p.Logs {
+		t.watch(log.Settled)
 		t.watch(log.Committed.Size)
 		t.watch(log.Last.Size)
 	}
@@ -71,7 +75,7 @@ func (t *watchedTree) learnEarlier(from merkle.Nodes) {
 
 // learnStretch takes the watched roots within a stretch that has been proved to be earlier history.
 func (t *watchedTree) learnStretch(s *ledger.Stretch) error {
-	return (&watchedTree{roots: t.roots}).begin(s)
+	return (&watchedTree{roots: t.roots, last: t.last}).begin(s)
 }
 
 // cannotTell tells whether the root at a watched size is unknown, since the tree began later.
@@ -81,7 +85,7 @@ func (t *watchedTree) add(leaves ...merkle.Hash) {
 	for _, leaf := range leaves {
 		t.Append(leaf)
 		if _, watched := t.roots[t.Size()]; watched {
-			t.roots[t.Size()] = new(t.Root())
+			t.roots[t.Size()], t.last[t.Size()] = new(t.Root()), leaf
 		}
 	}
 }
@@ -89,6 +93,11 @@ func (t *watchedTree) add(leaves ...merkle.Hash) {
 // holds tells whether the tree has had a root at a watched size.
 func (t *watchedTree) holds(p merkle.Prefix) bool {
 	return p.Size <= t.Size() && t.roots[p.Size] != nil && *t.roots[p.Size] == p.Root
+}
+
+// hasEntry tells whether the tree has ended with an entry at a watched size.
+func (t *watchedTree) hasEntry(size uint64, e []byte) bool {
+	return size <= t.Size() && t.last[size] == merkle.LeafHash(e)
 }
 
 // is checks that the tree is that of a base.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -53,6 +54,23 @@ func (s *MemoryStore) Snapshot(size uint64) *MemoryStore {
 		}
 	}
 	return nil
+}
+
+// CopyTo puts the state into a folder, as a disk would hold it. root is its last entry.
+func (s *MemoryStore) CopyTo(config Config, root *entry.Root) error {
+	at := s.progress()
+	im, err := NewImport(config, at.size, root, []KeyRange{{}})
+	if err != nil {
+		return err
+	}
+	defer im.Close()
+	rows := &Snapshot{since: at.sum.since, scan: func(span KeyRange, visit func(key, value []byte) bool) error {
+		return s.scan(span, func(uint64) {}, visit)
+	}}
+	if _, err := im.take(0, func(add func(key, value []byte) error) error { return rows.Rows(KeyRange{}, nil, add) }); err != nil {
+		return err
+	}
+	return im.Finish()
 }
 
 func (s *MemoryStore) progress() progress {

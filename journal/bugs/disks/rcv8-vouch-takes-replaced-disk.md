@@ -1,4 +1,4 @@
-# An operator can vouch for a disk that the node has since replaced
+# An operator could vouch for a disk that the node had since replaced
 
 **Found by** an independent test of recoveries and buckets, by a model.
 
@@ -10,8 +10,7 @@
 **Cause, by the code.** The opening with the empty disk writes `Outdated.LastRun`, the former disk's number, into the labels. Only the next opening clears it, though the node has stamped its new log long before.
 So `findOutdated` takes the former disk for the last one for as long as that run lasts.
 
-**Runs.** It showed in 2 of 2. `--control` restarts the node once on its new disk, and the command refuses.
+**Fix.** The labels forget the former disk just after the first stamp on the new one, before the counter advances and so before any signature leaves. A node that crashes in between has signed nothing.
+No label is written into the bare folder of a volume that has gone.
 
-**Open.** No fix has been tried.
-
-**Test.** `scripts/known-issues rcv8-vouch-takes-replaced-disk`.
+**Test.** `TestNobodyCanVouchForADiskThatTheNodeHasReplaced`, on real nodes.

@@ -1,4 +1,4 @@
-# A replaced order's tail makes a later plan report a fork
+# A replaced order's tail made a later plan report a fork
 
 **Found by** an independent test of recoveries and buckets, by a model.
 
@@ -10,8 +10,6 @@ Later a plan from that bucket and a sound disk exits 1 with "the history has for
 **Cause, by the code.** The tail's size lies within the better order's base, so `addSnapshots` keeps its snapshot. Its certificate is by another set of the same number.
 `isGivenUp` in `pool/tails.go` ignores the failed check of that certificate, since no order refuses it by size and `--replaces` is not given. So the tail counts as committed. Packs have `ofReplacedOrder` for this case.
 
-**Runs.** It showed in 2 of 2. `--control` deletes that tail, and holds. A run takes about a minute, and needs `weed`.
+**Fix.** A tail gets the same test as a pack, and a void tail takes its snapshot out of the pool. The first version of the fix left that snapshot's claim to be committed among the logs.
 
-**Open.** No fix has been tried.
-
-**Test.** `scripts/known-issues rcv8-replaced-orders-tail-spoils-bucket`.
+**Test.** `TestTheSnapshotOfAReplacedOrderIsPassedOver`.

@@ -1,18 +1,21 @@
-# A reader of the side of a fork that a recovery gave up is told too little
+# A reader of the side of a fork that a recovery gave up was told too little
 
 **Found by** a review of an earlier fix, by a model.
 
-**How it showed.** If that side was the longer, its cursor is told to undo from the base's end, though the fork began earlier. If it was the shorter, the cursor is refused rightly, but the session was not warned.
+**How it showed.** If that side was the longer, a cursor past the base was told to undo from the base's end, though the fork began earlier. A cursor between the fork and the base's end was told nothing.
 
-**Cause.** [`Era.Judge`](sdk4-cursor-misses-void-beside-tail.md) asks no node, and an order does not say where a fork began.
+**Cause.** An order does not say where a fork began. A profile kept only its newest root, which lay past the base, where an ordinary loss differs too.
 
-**Fixed for a running client on the shorter side.** After it has taken up the order, it asks the new nodes for a proof of the checkpoint that it had seen. If the roots differ, it calls `Options.Recovered` again.
-That costs one receipt. The case "on a fork" of `TestACursorGoesOnOnlyIfItsEntriesAreKept` had pinned the silence, and now demands the warning.
+**Fix.** A profile also keeps a *trail* of about 256 verified checkpoints, which thins with age. A reader past the base keeps only what lies under the newest one that the order lists or the new nodes prove.
+So it may be told to undo too much, and never too little. The excess is at most the gap between two of its checkpoints. A reader within the base is refused if one of them differs from the base.
 
-A profile with no running client [is told at its next connection](install-misses-dropped-fork.md).
+**Cost.** One file of up to 11 KB, which is written in the background with `checkpoint`. A refusal may need a receipt from a node, so `Resume` waits up to 2 s for that, and otherwise leaves the refusal to the first read.
 
-**What stays open** is the longer side (`reader-of-dropped-fork-misled`), with its expected failure in `client/cursor_advice_test.go`.
-The profile's one root lies past the base, where an ordinary loss differs too, and no node has the entries that would tie it to the base. So nothing that is stored tells the two cases apart.
+**Rejected.**
+- To call all of a reader's history doubtful whenever its newest root lies past the base. That told every reader of an ordinary recovery to undo everything. It is now said only if no root of the profile is kept, as for one that only 0.5.0 has used.
+- To take roots from each event's path. The pages of a member's feed have no paths.
+- To refuse a cursor within the base unless a proved root lies past it. That would stop lagging readers after an ordinary recovery, which the manual promises to go on.
 
-**A failed attempt.** I made the client answer "cannot tell" for every such root. That ended the expected failure, but each reader past the base of an ordinary recovery was then told to undo its whole history.
-Two tests of the ordinary case failed for that, and I took it out. Older roots in the profile would help only a reader that had seen one between the fork and the base's end. I did not build that.
+**What the trail cannot show.** A cursor within the base goes on if the fork began after the last root that its profile has within the base. A cursor that another profile has read is judged by the order alone.
+
+**Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).

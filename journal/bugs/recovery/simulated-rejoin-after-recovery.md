@@ -1,9 +1,10 @@
-# In the simulator, a change of nodes after a recovery sometimes does not finish
+# A wiped voter refused the second of two recovery orders in a row
 
-**Found by** 100,000 new seeds of the simulator, from 770,001,000, at 19c52905.
+**Found by** 25 of 100,000 seeds of `TestSeedsWithARecovery`, which broke its rule `live-rejoin`.
 
-**How it showed.** `TestSeedsWithARecovery` broke its rule `live-rejoin` on 25 seeds, first on 770003589.
+**Cause.** A follower refuses more than twice `UncommittedBytes` without a root entry, so that a dishonest leader cannot fill its disk. If nothing commits between two recoveries, their orders follow each other with no root entry.
+A voter that caught up from an empty disk counted the first against that limit, and refused the second for ever. The simulator's limit is tiny. A real node would need over 500 orders in a row.
 
-**Open.** It has not been traced, so the fault may be the node's or the simulator's. It has not been tried on real nodes.
+**Fix.** An order is exempt from that limit. The log takes only the orders that the node has installed, so a leader gains nothing.
 
-**Test.** `scripts/known-issues simulated-rejoin-after-recovery`.
+**Test.** `TestAWipedVoterTakesOrdersInARow`.

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -54,11 +56,16 @@ func openMended(dir string) (*ledger.Ledger, error) {
 	}
 }
 
-// AddLedger takes an open ledger, which nothing else may use meanwhile.
-func (p *Pool) AddLedger(name string, l *ledger.Ledger) error {
+// AddLedger takes an open ledger, which nothing else may use meanwhile, and any states that were stored beside it.
+func (p *Pool) AddLedger(name string, l *ledger.Ledger, states ...*state.MemoryStore) error {
 	log, err := ledgerLog(p.newSource(name), l)
 	log.Source.Disk = true
 	p.addLogs(log)
+	for _, store := range states {
+		p.addState(Stored{Source: log.Source, Size: store.Size(), fetch: func(_ context.Context, root *entry.Root, into state.Config) error {
+			return store.CopyTo(into, root)
+		}})
+	}
 	return err
 }
 

@@ -26,7 +26,7 @@ func (p *Pool) Earlier(s *State, maxBytes int) iter.Seq2[*ledger.Stretch, []merk
 				stretch, proof := h.beginning(ledger.Span{First: first, End: end}, maxBytes)
 				if stretch == nil {
 					h.noteLeftOut(first)
-					first += bundleEntries
+					first = h.after(first)
 				} else if first = stretch.End(); !yield(stretch, proof) {
 					return
 				}
@@ -45,10 +45,9 @@ func (p *Pool) Outlines(s *State) iter.Seq[[]byte] {
 	return ledger.SegmentOutlines(h, s.Start.First, height)
 }
 
-var bundleEntries = uint64(1) << pack.Standard.BundleHeight
-
 // history is what a pool has before a state. Any source may be damaged or of another fork, so all is checked against the state's tree.
 type history struct {
+	bundling
 	state    *State
 	logs     []*Log // Packs are left out, since the new nodes take those as they are.
 	disks    []*ledger.Ledger
@@ -65,7 +64,7 @@ type carried struct {
 }
 
 func (p *Pool) historyBefore(s *State) *history {
-	h := &history{state: s, bases: map[uint64]carried{}, hashes: pack.Hashes{}, outlined: pack.Hashes{}, wanted: []copies.Span{{First: s.run.First, End: s.tree.Size}}}
+	h := &history{bundling: p.bundles(), state: s, bases: map[uint64]carried{}, hashes: pack.Hashes{}, outlined: pack.Hashes{}, wanted: []copies.Span{{First: s.run.First, End: s.tree.Size}}}
 	if s.disk != nil {
 		h.disks = append(h.disks, s.disk)
 	}
@@ -78,7 +77,7 @@ func (p *Pool) historyBefore(s *State) *history {
 		}
 	}
 	for _, disk := range h.disks {
-		h.wanted = append(h.wanted, newestOn(disk, s.run.First)...)
+		h.wanted = append(h.wanted, h.newestOn(disk, s.run.First)...)
 	}
 	for _, log := range slices.Backward(h.logs) { // so that the newest prevails
 		if base, isBase := log.reader.(earlierBase); isBase {
@@ -91,12 +90,12 @@ func (p *Pool) historyBefore(s *State) *history {
 // newestOn returns the segment that a disk was packing, the one before that, and its log: a bucket may have none of those, and
 // a log's entries are in no pack at all. It adds the bundle before each older hole. Its proof has the hashes of the hole, which
 // no pack need have, and without which the packs before the hole are of no use.
-func newestOn(l *ledger.Ledger, end uint64) []copies.Span {
+func (h *history) newestOn(l *ledger.Ledger, end uint64) []copies.Span {
 	packing := min(l.Archived(), end) / l.SegmentEntries()
-	spans := []copies.Span{{First: (max(packing, 1) - 1) * l.SegmentEntries(), End: bundleOf(l.Size())}}
+	spans := []copies.Span{{First: (max(packing, 1) - 1) * l.SegmentEntries(), End: h.startOf(l.Size())}}
 	for _, hole := range l.Missing() {
 		if hole.First > 0 {
-			spans = append(spans, copies.Span{First: bundleOf(hole.First - 1), End: hole.First})
+			spans = append(spans, copies.Span{First: h.startOf(hole.First - 1), End: hole.First})
 		}
 	}
 	return spans
@@ -113,14 +112,14 @@ func (h *history) learn(base *basefile.Index) {
 		}
 	}
 	for _, c := range base.Carried {
-		h.wanted = append(h.wanted, copies.Span{First: bundleOf(c.First), End: bundleOf(c.End)})
+		h.wanted = append(h.wanted, copies.Span{First: h.startOf(c.First), End: h.startOf(c.End)})
 		if stretch, hashes := h.assemble(c, tree); stretch != nil {
 			h.bases[c.First] = carried{c, tree}
 			maps.Copy(h.hashes, hashes)
 		}
 	}
 	if base.Start > 0 {
-		h.wanted = append(h.wanted, copies.Span{First: bundleOf(base.Start - 1), End: bundleOf(base.End)})
+		h.wanted = append(h.wanted, copies.Span{First: h.startOf(base.Start - 1), End: h.startOf(base.End)})
 	}
 }
 
@@ -145,7 +144,7 @@ func (h *history) beginning(span ledger.Span, maxBytes int) (*ledger.Stretch, []
 		return h.prove(h.state.extract(span))
 	}
 	for _, disk := range h.disks {
-		committed := ledger.Span{First: span.First, End: min(span.End, bundleOf(disk.Committed()))}
+		committed := ledger.Span{First: span.First, End: min(span.End, h.startOf(disk.Committed()))}
 		if stretch, proof := h.prove(disk.Extract(committed, maxBytes)); stretch != nil {
 			return stretch, proof
 		}
@@ -160,7 +159,7 @@ func (h *history) beginning(span ledger.Span, maxBytes int) (*ledger.Stretch, []
 	if err != nil {
 		return nil, nil
 	}
-	bundle := basefile.Carried{Span: ledger.Span{First: span.First, End: span.First + bundleEntries}, Edge: edge.Hashes()}
+	bundle := basefile.Carried{Span: ledger.Span{First: span.First, End: h.after(span.First)}, Edge: edge.Hashes()}
 	if bundle.Proof, err = merkle.ProveConsistency(h, bundle.End, h.state.tree.Size); err != nil {
 		return nil, nil
 	}
@@ -232,8 +231,8 @@ func (l *Log) peek(first, end uint64) (entries [][]byte) {
 // noteLeftOut marks the sources that seem to have a bundle which the base goes without.
 func (h *history) noteLeftOut(first uint64) {
 	for _, log := range h.logs {
-		if len(log.Source.Troubles) < maxTroubles && uint64(len(log.peek(first, first+bundleEntries))) == bundleEntries {
-			log.Source.Note(fmt.Errorf("the base leaves out its entries %d to %d, which the pool cannot prove", first, first+bundleEntries-1))
+		if len(log.Source.Troubles) < maxTroubles && len(log.peek(first, h.after(first))) == int(h.bundling) {
+			log.Source.Note(fmt.Errorf("the base leaves out its entries %d to %d, which the pool cannot prove", first, h.after(first)-1))
 		}
 	}
 }

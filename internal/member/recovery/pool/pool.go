@@ -35,6 +35,8 @@ type Pool struct {
 	Proofs  []Proof
 	VoidBy  []*entry.Order // the orders for which a disk has been cut back, or a pack, snapshot or receipt passed over
 	Plans   []entry.Plan   // of the installed orders, and any others that the caller knows to have been signed; each names a base
+	// BundleHeight is that of the ledgers' packs. Only the simulator's is not the standard one, for which zero stands.
+	BundleHeight int
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 

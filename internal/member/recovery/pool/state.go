@@ -14,8 +14,9 @@ import (
 type State struct {
 	Start *ledger.Stretch // it ends with that root entry
 
-	root *entry.Root
-	tree merkle.Prefix // at the end of Start
+	bundles bundling
+	root    *entry.Root
+	tree    merkle.Prefix // at the end of Start
 	// disk is nil unless a disk has given the tree's edge. The entries and hashes from that edge on may be other sources'.
 	disk   *ledger.Ledger
 	run    *Run
@@ -38,11 +39,11 @@ func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
 	if log.End == 0 || earlier == 0 {
 		return nil
 	}
-	edge, err := log.reader.edgeAt(bundleOf(min(earlier, max(log.Settled, 1)) - 1))
+	edge, err := log.reader.edgeAt(p.bundles().startOf(min(earlier, max(log.Settled, 1)) - 1))
 	if err != nil {
 		return nil
 	}
-	s := &State{tree: merkle.Prefix{Size: size}, run: p.Stitch(log, edge.Size(), size), hashes: pack.Hashes{}}
+	s := &State{bundles: p.bundles(), tree: merkle.Prefix{Size: size}, run: p.Stitch(log, edge.Size(), size), hashes: pack.Hashes{}}
 	if s.run.End() < size {
 		return nil
 	}
@@ -56,7 +57,7 @@ func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
 		return nil
 	} else if before, err := merkle.Root(s, size-1); err != nil || before != s.root.Tree {
 		return nil
-	} else if s.Start, err = s.extract(ledger.Span{First: bundleOf(size - 1), End: size}); err != nil {
+	} else if s.Start, err = s.extract(ledger.Span{First: s.bundles.startOf(size - 1), End: size}); err != nil {
 		return nil
 	} else if s.tree.Root, err = merkle.Root(s, size); err != nil {
 		return nil
@@ -67,10 +68,16 @@ func (p *Pool) startAt(log *Log, earlier, size uint64) *State {
 	return s
 }
 
-// bundleOf returns where the bundle of a position begins.
-func bundleOf(position uint64) uint64 {
-	return position >> pack.Standard.BundleHeight << pack.Standard.BundleHeight
-}
+// bundling is the number of entries in a bundle.
+type bundling uint64
+
+// startOf returns where the bundle of a position begins.
+func (b bundling) startOf(position uint64) uint64 { return position - position%uint64(b) }
+
+// after returns where the next bundle begins.
+func (b bundling) after(position uint64) uint64 { return b.startOf(position) + uint64(b) }
+
+func (p *Pool) bundles() bundling { return 1 << cmp.Or(p.BundleHeight, pack.Standard.BundleHeight) }
 
 // Node implements merkle.Nodes for the tree that ends at the state.
 func (s *State) Node(level int, index uint64) (merkle.Hash, error) {
@@ -87,6 +94,6 @@ func (s *State) extract(span ledger.Span) (*ledger.Stretch, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := min(span.End-span.First, 1<<pack.Standard.BundleHeight)
+	count := min(span.End-span.First, uint64(s.bundles))
 	return &ledger.Stretch{First: span.First, Edge: edge.Hashes(), Entries: s.run.Entries[span.First-s.run.First:][:count]}, nil
 }

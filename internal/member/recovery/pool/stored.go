@@ -73,3 +73,9 @@ func (p *Pool) addState(s Stored) {
 	p.states = append(p.states, &s)
 	p.addLogs(&Log{Source: s.Source, Settled: s.Size})
 }
+
+// dropState takes back a source's state of a size, and its claim.
+func (p *Pool) dropState(source *Source, size uint64) {
+	p.states = slices.DeleteFunc(p.states, func(s *Stored) bool { return s.Source == source && s.Size == size })
+	p.Logs = slices.DeleteFunc(p.Logs, func(log *Log) bool { return log.Source == source && log.reader == nil && log.Settled == size })
+}
