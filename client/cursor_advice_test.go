@@ -252,6 +252,29 @@ func TestAReaderOfAForkWhoseSidesAreEquallyLong(t *testing.T) {
 	})
 }
 
+// Nobody marks the events of a feed that prints to a file, so its cursor is all that it has handled.
+func TestAFeedToAFileGoesOnWithTheCursorOfAnEarlierRelease(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		_, cursor := pipeFive(t, c)
+		if err := os.Remove(cursor + ".given"); err != nil { // 0.4.0 wrote none
+			t.Fatal(err)
+		}
+		c.TakeUp(f.recoverFrom(12))
+		save(t, c, record(10))
+		reader, handled := openPiped(t, c, cursor), 0
+		reader.Handle = func(_ context.Context, events []client.Event) error {
+			handled += len(events)
+			return nil
+		}
+		file := must(os.Create(filepath.Join(t.TempDir(), "events.json")))
+		defer file.Close()
+		must(reader.Output(feed.Aim(file), func(err error) { t.Error(err) }))
+		if err := reader.CatchUp(t.Context()); err != nil || handled != 5 {
+			t.Errorf("the feed gives %d of the 5 events after its cursor: %v", handled, err)
+		}
+	})
+}
+
 func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 		_, cursor := pipeFive(t, c)

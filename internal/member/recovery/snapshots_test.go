@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/trade"
 )
@@ -107,7 +108,47 @@ func TestSnapshotsThatEachLackRowsWhichChangedBetweenThem(t *testing.T) {
 	h.damage(export, 3, flipBit)
 	h.remove(older, "rows", "*", "00001")
 	h.remove(newer, "rows", "*", "00001")
-	known.Bug(t, "plan-joins-no-rows-that-changed", func() error { return h.joinsUpTo(50, export, older, newer) })
+	plan, base := h.mustKeep(50, export, older, newer)
+	h.checkInstalls(t, plan, base)
+}
+
+// changedTwice returns a history with the records a and z, each of which changes after write 49. Its first write is lost.
+func changedTwice(t *testing.T) (h *history, export string) {
+	h = newHistory(t, 50, func(write int) string { return []string{"a", "z"}[write%2] })
+	for _, record := range h.names[:2] {
+		h.write("bank1", trade.AppendRecord(record, record+"-again", []byte("changed"), false))
+		h.certificates = append(h.certificates, h.seal())
+	}
+	export = h.export(newPath(t), 51)
+	h.damage(export, 0, flipBit)
+	return h, export
+}
+
+// bucketWithout is bucket with one record missing.
+func (h *history) bucketWithout(write int, record string) string {
+	key := trade.RecordKey(record)
+	bucket := h.bucket(write, key, append(slices.Clone(key), 0))
+	h.remove(bucket, "rows", "*", "00001")
+	return bucket
+}
+
+func TestSnapshotsThatEachLackAnotherRecordWhichChangedBetweenThem(t *testing.T) {
+	h, export := changedTwice(t)
+	plan, base := h.mustKeep(51, export, h.bucketWithout(49, h.names[0]), h.bucketWithout(51, h.names[1]))
+	h.checkInstalls(t, plan, base)
+}
+
+// Only the lost entry has made the record's first version, and no source has that or any later one.
+func TestAPlanSaysThatNoSnapshotHasARowPastALoss(t *testing.T) {
+	h, export := changedTwice(t)
+	older, newer := h.bucketWithout(49, h.names[0]), h.bucketWithout(51, h.names[0])
+	plan, _, err := h.planFrom(t, export, older, newer)
+	if check(t, err, ""); plan.Base.Size > h.sizeAfter(0) || !doubts(plan, older) || !doubts(plan, newer) {
+		t.Errorf("the base has %d entries, with the objections %v", plan.Base.Size, plan.Objections())
+	}
+	check(t, errors.New(fmt.Sprint(plan.Sources)), "it is damaged, and the pool's other states do not make up for that")
+	check(t, recovery.CheckGivenUp(plan.Objections(), []string{export, older}), "--give-up")
+	known.Bug(t, "row-in-no-copy-past-a-loss", func() error { return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size) })
 }
 
 func TestSnapshotsThatAreDamagedInAdjoiningChunks(t *testing.T) {
@@ -123,14 +164,4 @@ func TestSnapshotsThatAreDamagedInAdjoiningChunks(t *testing.T) {
 		check(t, os.WriteFile(path, flipBit(file, at+4), 0o600), "")
 	}
 	h.mustKeep(55, export, one, other)
-}
-
-func (h *history) joinsUpTo(write int, export, one, other string) error {
-	plan, _, err := h.planFrom(h.t, export, one, other)
-	if err != nil || plan.Base.Size == h.sizeAfter(write) {
-		return err
-	} else if !doubts(plan, one) || !doubts(plan, other) {
-		return errors.New("the plan drops writes, and does not say so")
-	}
-	return known.Symptom("the base ends at %d, before the lost entry", plan.Base.Size)
 }

@@ -8,8 +8,6 @@
 
 **Cause.** Commit ac5bd5a2 dropped `r.settles = true` from `Reader.Output`. Nothing sets that field now.
 
-**Script.** `run` makes the cursor with 0.4.0. `--control` prints lines instead of one JSON list.
-
 **Fix.** `Reader.Output` sets that field again. It costs nothing, and has had no second tester.
 
-**Test.** `scripts/known-issues cli8-list-feed-refused-after-recovery`.
+**Test.** `TestAFeedToAFileGoesOnWithTheCursorOfAnEarlierRelease`.

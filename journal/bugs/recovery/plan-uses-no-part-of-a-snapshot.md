@@ -19,5 +19,4 @@ Two snapshots that real nodes had written, each with two wrong bits, also joined
 
 **Cost.** A damaged snapshot is downloaded several times for each state that is tried. A plan now writes the base from the state that it has checked, and no longer reads the sources a second time.
 
-**What stays** (`plan-joins-no-rows-that-changed`). If each copy lacks a row that has changed between their ages, there is no size at which all rows are known. The newer copy's rows follow from the entries in between,
-but the rules cannot replay those without the older version of each row that they change. The signers are told.
+Rows that had changed between the two ages [were joined later](plan-joins-no-rows-that-changed.md).

@@ -10,6 +10,6 @@
 
 **What stays.** After two void changes of nodes, with that entry unreadable, the disk is not used, and must be given up by name. By the code, a disk from under a replaced order that is shorter than the present base still counts as a fork.
 
-**Test.** `TestNoBaseComesFromADiskWithAVoidChangeOfNodes` failed on the old code. `scripts/known-issues rcv5-void-disk-with-other-voters-passes` runs the first case.
+**Test.** `TestNoBaseComesFromADiskWithAVoidChangeOfNodes` failed on the old code. `TestASecondRecoveryPassesOverADiskWithAVoidChangeOfNodes` plays the first case on real nodes.
 
 **Cost.** None.

@@ -72,6 +72,33 @@ func TestAnOverlookedNodeCountsForNothing(t *testing.T) {
 	}
 }
 
+// The old disk was out of reach during the first recovery. Its void history has a change of nodes, and is longer than the true one.
+// It has dropped its first pack, so a base could start at its state, and never meet the first order.
+func TestASecondRecoveryPassesOverADiskWithAVoidChangeOfNodes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	r.pack("n1")
+	r.must(r.Up(r.ctx))
+	export, _ := r.export(asItIs)
+	joiner, err := r.AddNode("n5", "bank4", "")
+	r.must(errors.Join(err, r.Start("n5")))
+	id, err := r.Pass(r.ctx, governance.Action{Nodes: governance.NodeChange{Add: []governance.Admission{joiner}, Retire: []string{"n4"}}})
+	r.must(errors.Join(err, r.AwaitApplied(r.ctx, id)))
+	r.awaitWrites(3000)
+	r.pack("n1")
+	r.offload("n1")
+	oldDisk := filepath.Join(t.TempDir(), "data")
+	r.must(os.Rename(r.DataDir("n1"), oldDisk))
+	r.destroy(r.Nodes()...)
+	r.recover(export)
+
+	r.destroy(r.Nodes()[1:]...)
+	done, survivors := r.recover(oldDisk)
+	if void := r.judge(done, survivors...); void < 3000 {
+		t.Errorf("only %d of the receipts that the first recovery made void are void still", void)
+	}
+}
+
 // A node uploads its newest pack first, so a disaster can leave a gap in its bucket.
 func TestAVoidPackPastAGapIsPassedOver(t *testing.T) {
 	t.Parallel()

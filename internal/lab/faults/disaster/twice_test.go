@@ -124,7 +124,7 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 	var keptAt [2]uint64
 	var ofFirstNodes []string // the packs in the bucket of bank2, with the void ones
 	for round := range 2 {
-		kept := fmt.Sprint("kept", round)
+		kept, savedBefore := fmt.Sprint("kept", round), len(r.saved())
 		position := gateway.put("cargo", kept)
 		keptAt[round] = position
 		source, stored := buckets["bank2"].Settings().URL, uint64(0)
@@ -151,6 +151,10 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 		}
 		bringBack := r.overlook(observer)
 		r.destroy(r.Nodes()...)
+		var lostUpTo uint64
+		for _, e := range r.saved()[savedBefore:] {
+			lostUpTo = max(lostUpTo, e.Position)
+		}
 		reopen := buckets["bank2"].Shut() // A killed node's last upload may still be in its socket.
 		if round > 0 {                    // as if its later uploads had not arrived
 			r.losePacksFrom(stored, buckets["bank2"], ofFirstNodes)
@@ -191,7 +195,9 @@ func TestTwoRecoveriesInARow(t *testing.T) {
 			}
 		}
 		for _, office := range offices {
-			if from := office.awaitUndoing(); from != done.Plan.Base.Size && from != done.Plan.Base.Certified() {
+			// A reader undoes from its profile's newest root within the base, and those thin out with their age.
+			certified := done.Plan.Base.Certified()
+			if from := office.awaitUndoing(); from > done.Plan.Base.Size || from+(lostUpTo-certified)/2 < certified {
 				t.Errorf("%s is told to undo from position %d, and the base has %d entries", office.name, from, done.Plan.Base.Size)
 			}
 		}

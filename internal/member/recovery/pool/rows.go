@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (p *Pool) ImportState(ctx context.Context, stored *Stored, into state.Confi
 	}
 	defer im.Close()
 	if err = join(im, copies); errors.Is(err, state.ErrMismatch) {
-		if more := m.openOtherAges(ctx); len(more) > 0 { // They come last, since their rows may also mislead a join.
+		if more := m.openOtherAges(ctx, own); len(more) > 0 { // They come last, since their rows may also mislead a join.
 			err = join(im, slices.Values(slices.Concat(slices.Collect(copies), more)))
 		}
 	}
@@ -126,17 +127,45 @@ func (m *mending) openOthers(ctx context.Context, damaged *Stored) (others []sta
 	return others
 }
 
-// openOtherAges opens, as they are, the states that could not be brought to the target's size.
-func (m *mending) openOtherAges(ctx context.Context) (others []state.Copy) {
+// openOtherAges opens, as they are, the states that could not be brought to the target's size. For each older one it adds
+// the rows that follow from it and the entries since.
+func (m *mending) openOtherAges(ctx context.Context, target state.Copy) (others []state.Copy) {
+	size := m.target.Start.End()
 	for _, stored := range m.pool.States() {
 		if at := m.pool.stretch(stored.Size, stored.Size); at != nil && !slices.Contains(m.opened, stored) {
 			rows, err := m.open(ctx, stored, at.root, at, stored.Size)
-			if stored.Source.Note(err); err == nil {
-				others = append(others, state.OfOtherAge(rows, m.target.Start.End()))
+			if err == nil {
+				others = append(others, state.OfOtherAge(rows, size))
 			}
+			if err == nil && stored.Size < size {
+				if rows, err = m.derive(ctx, rows, target, stored.Size); err == nil {
+					others = append(others, state.OfOtherAge(rows, size))
+				}
+			}
+			stored.Source.Note(err)
 		}
 	}
 	return others
+}
+
+func (m *mending) derive(ctx context.Context, older, target state.Copy, from uint64) (state.Copy, error) {
+	derived, err := state.Derive(older, target)
+	for next, end := from, m.target.Start.End(); err == nil && next < end; {
+		run := &Run{First: next}
+		if !slices.ContainsFunc(m.pool.Logs, func(log *Log) bool { return run.Extend(log, min(end, log.Settled)) }) {
+			break // The rows so far may still serve.
+		}
+		for _, e := range run.Entries {
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				err = derived.Add(next, e)
+			}
+			next++
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no later rows can be worked out from its state after %d entries: %w", from, err)
+	}
+	return derived, nil
 }
 
 // Read implements state.History for the entries after the edge, which are all in memory.
