@@ -53,7 +53,10 @@ func nodeFor(ctx context.Context, named string) string {
 // failureFor returns the error of a question as its caller is to see it.
 func failureFor(ctx context.Context, err error) error {
 	if failure, ok := errors.AsType[*Error](err); ok && ctx.Value(forWrite{}) != nil {
-		return failure.unjudged()
+		if failure = failure.unjudged(); ctx.Value(previewing{}) != nil {
+			return failure
+		}
+		return failure.doubted()
 	}
 	return err
 }

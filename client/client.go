@@ -100,7 +100,6 @@ type Client struct {
 	credential sig.Signer
 	stranded   error // why the writer key is not the credential: see replaceLostCredential
 	order      atomic.Pointer[receipt.Trust]
-	strictIn   atomic.Pointer[receipt.Trust] // the order under which version 5 has been seen in force
 	opened     time.Time
 
 	handshakeTurn chan struct{} // full while the credential signs for one; see handshakeKey

@@ -145,6 +145,16 @@ func (e *Error) unjudged() *Error {
 	return &soft
 }
 
+// doubted is for the error with which a write ends. Nodes tell a revoked key nothing, so they cannot say that it has not saved this write before.
+func (e *Error) doubted() *Error {
+	if e.Rule != RuleForbidden || e.Result != NotNow {
+		return e
+	}
+	unsure := *e
+	unsure.Result, unsure.MayBeSaved = Unknown, true
+	return &unsure
+}
+
 // softened turns a refusal into "not now", for a call that a later state may fill in as another write.
 func softened(refusal error) error {
 	e, ok := errors.AsType[*Error](refusal)

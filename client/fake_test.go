@@ -280,7 +280,7 @@ func (f *fakes) handle(call *fakeCall) {
 	case protocol.KindDirectory:
 		call.reply(protocol.JSON(protocol.DirectoryReply{Links: f.links, Directory: f.directory.Encode(), Root: f.prove(size - 1)}))
 	case protocol.KindStatus:
-		call.reply(protocol.JSON(protocol.Status{Name: call.node, Term: f.term, Leader: f.leader, Commit: size}))
+		call.reply(protocol.JSON(protocol.Status{Name: call.node, Term: f.term, Leader: f.leader, Commit: size, Supports: governance.MaxApplyVersion}))
 	}
 }
 

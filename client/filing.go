@@ -9,10 +9,8 @@ import (
 
 // writeEvent is Write under a member's controls. It files a write that needs approval, and finds the receipt of one that
 // has had it. It then notes the approval in e.
-func (s actionSaver) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (saved *Saved, err error) {
-	if err = s.ledger.objectAsLeader(ctx, e, write); err == nil {
-		saved, err = s.ledger.Write(ctx, write)
-	}
+func (s actionSaver) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (*Saved, error) {
+	saved, err := s.ledger.Write(ctx, write)
 	switch {
 	case hasRule(err, trade.RuleOtherApproval):
 		return s.fetchApproved(ctx, e)

@@ -36,8 +36,6 @@ func (l *filingLedger) isSaved(context.Context, *trade.Event) (bool, error) {
 	return l.savedMeanwhile, nil
 }
 
-func (*filingLedger) objectAsLeader(context.Context, *trade.Event, entry.Write) error { return nil }
-
 func (l *filingLedger) transfer() (*Saved, *Error) {
 	e := trade.Event{Op: trade.OpTransfer, Document: "shipper1/B", Version: 1, Holder: trade.Party{Member: "bank2"}}
 	saved, err := asOneCall(context.Background(), func(ctx context.Context, _ *wholeCall) (*Saved, error) {

@@ -42,11 +42,10 @@ func send(run []*outbox.Flight) {
 			continue
 		}
 		f.link.askOnce(protocol.KindAbridge, &f.link.abridged)
-		if f.Old && f.link.node.greeted() {
+		if f.Old {
 			kind = protocol.KindOldWrite
 		}
-		// At a node of release 0.3.0 new writes queue behind old ones. There the backlog's window goes by receipts, and not by clearance.
-		if f.Pressed && (!f.Old || kind == protocol.KindOldWrite) {
+		if f.Pressed {
 			owed = append(owed, f)
 		}
 		kind, body := f.call(kind)
@@ -54,7 +53,10 @@ func send(run []*outbox.Flight) {
 			_, _ = f.link.queue(protocol.KindClearance, protocol.Raw(nil), openCall{waiter: owed})
 			owed = nil
 		}
-		_, err := f.link.queue(kind, body, openCall{waiter: f})
+		err := f.checkReleases()
+		if err == nil {
+			_, err = f.link.queue(kind, body, openCall{waiter: f})
+		}
 		if f.unsent.Done(); err != nil {
 			f.failed(err, true)
 		}
@@ -88,12 +90,6 @@ func (f *flight) call(kind protocol.Kind) (protocol.Kind, protocol.Body) {
 	f.id = protocol.IDOf(&f.request.Signature, after.Earlier)
 	f.After = nil // or a busy key would keep all its flights in memory
 	return protocol.KindAfter, after
-}
-
-// greeted tells whether the node's release is later than 0.3.0. Its newer links may have yet to hear that.
-func (n *node) greeted() bool {
-	links := n.openLinks()
-	return len(links) > 0 && links[0].greeted.Load()
 }
 
 // clearance is a call that a node answers once it has passed some flights on. It comes before the last of them.

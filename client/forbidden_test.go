@@ -7,8 +7,8 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
 )
 
 // A new leader may not yet know that the vote which admitted a key has committed.
@@ -34,7 +34,7 @@ func TestWriteUnderAnUnknownKeyIsNeverRefused(t *testing.T) {
 		f.onWrite = func(call *fakeCall, _ *entry.Request) { call.fail(protocol.CodeForbidden) }
 		began := time.Now()
 		_, err := c.Write(t.Context(), record(1))
-		if wantError(t, err, client.NotNow, client.RuleForbidden, false); time.Since(began) > 3*time.Second {
+		if wantError(t, err, client.Unknown, client.RuleForbidden, true); time.Since(began) > 3*time.Second {
 			t.Errorf("the answer took %v", time.Since(began))
 		}
 	})
@@ -52,14 +52,19 @@ func TestTheRepeatOfASavedWriteUnderARevokedKeyIsUnknown(t *testing.T) {
 		}
 		save(t, c, record(1))
 		revoked.Store(true)
-		known.Bug(t, "revoked-repeat-not-now", func() error {
-			_, err := c.Write(t.Context(), record(1))
-			if result := client.ResultOf(err); result == client.NotNow {
-				return known.Symptom("a saved write is told: %v", err)
-			} else if result == client.Unknown {
-				return nil
+		_, err := c.Write(t.Context(), record(1))
+		wantError(t, err, client.Unknown, client.RuleForbidden, true)
+
+		// An action reads its bill first, and gets no further.
+		f.change(func() {
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindGet {
+					call.fail(protocol.CodeForbidden)
+				}
+				return call.Kind == protocol.KindGet
 			}
-			return err
 		})
+		_, err = c.Do(t.Context(), client.Action{Event: trade.Event{Op: trade.OpPledge, Document: "shipper1/B"}})
+		wantError(t, err, client.Unknown, client.RuleForbidden, true)
 	})
 }

@@ -18,7 +18,4 @@ func (l *link) greet() {
 
 type greeting struct{ link *link }
 
-func (g greeting) answered(a answer) {
-	g.link.greeted.Store(a.err == nil)
-	g.link.answered.Store(!errors.Is(a.err, errLinkLost))
-}
+func (g greeting) answered(a answer) { g.link.answered.Store(!errors.Is(a.err, errLinkLost)) }

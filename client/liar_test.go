@@ -23,7 +23,7 @@ const trip = 2 * time.Millisecond
 type busyRows struct {
 	*fakes
 	calls []string        // the node of each read
-	old   map[string]bool // they run release 0.3.0
+	old   map[string]bool // they claim to lack the calls Hello and At
 	quiet bool            // the rows stay as they are
 	liar  string
 	lie   func(call *fakeCall, truth *protocol.ListReply) (answered bool)
@@ -278,21 +278,6 @@ func TestCheckedReadsGoOnWhileAnyOneNodeFails(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestReadsAreCheckedAtNodesOfTheLastRelease(t *testing.T) {
-	for _, old := range [][]string{{"n1"}, {"n2"}, {"n1", "n2"}, {"n1", "n2", "n3"}} {
-		doubting(t, "n2", func(f *busyRows) {
-			f.old, f.quiet = map[string]bool{}, len(old) == 3 // with no newer node, rows that change with every entry never agree
-			for _, node := range old {
-				f.old[node] = true
-			}
-		}, func(_ *testing.T, f *busyRows, c *client.Client) {
-			f.expectTruth(c, client.Read{}, time.Second)
-			f.change(func() { f.liar, f.lie, f.quiet = "n2", f.lies()["makes up a row"], len(old) > 1 })
-			f.expectTruth(c, client.Read{}, time.Second)
-		})
 	}
 }
 

@@ -83,7 +83,6 @@ type link struct {
 	proving       chan struct{} // full while the node is asked for a certificate; see proveSize
 	buffered      bool          // it is a socket, whose writes do not wait for the reader
 	unflushed     atomic.Bool   // conn waits for a call of Flush
-	greeted       atomic.Bool   // the node has taken the Hello, so its release is later than 0.3.0; settled before any other answer
 	answered      atomic.Bool   // the node has replied to the Hello in some way
 	abridged      atomic.Bool   // whether that has been asked for
 	queued, taken atomic.Int64  // bytes of all calls, and those that an answer shows the node to have read

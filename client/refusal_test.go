@@ -80,7 +80,7 @@ func TestRealNodesRefuseBadRequestsAndSaveNothingWithoutAMajority(t *testing.T) 
 		want  string
 	}{
 		{frame(same, same)[:40], "invalid: malformed request"},
-		{append(frame(same, same), 0), "left over"},
+		{append(frame(same, same), 0), "malformed request"},
 		{protocol.Begin(nil, 0x7f, 1), "invalid: calls of kind"},
 		{frame(func(q *entry.Request) { q.Bodies = nil }, same), "1 to 1000"},
 		{frame(func(q *entry.Request) { q.Bodies = slices.Repeat(q.Bodies, 1001) }, same), "1 to 1000"},

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"reflect"
 
 	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/internal/protocol"
@@ -105,9 +104,6 @@ func (m *rowsMatter) agree(ctx context.Context, behind, ahead word[rowsReply]) (
 	}
 	body := behind.answer.body
 	if size := ahead.answer.Size; behind.answer.Size < size {
-		if !behind.from.greeted.Load() {
-			return agreeAcrossSizes(behind, ahead)
-		}
 		var err error
 		at := &protocol.At{Size: size, Kind: m.kind, Call: m.call.Append(nil)}
 		if body, err = behind.from.ask(ctx, protocol.KindAt, at, false); err != nil {
@@ -118,17 +114,4 @@ func (m *rowsMatter) agree(ctx context.Context, behind, ahead word[rowsReply]) (
 		return rowsReply{}, errDiffer
 	}
 	return ahead.answer, nil
-}
-
-// agreeAcrossSizes is for nodes of release 0.3.0, which answer only from their newest state. If both are that old, equal
-// rows must do, and the smaller size cannot put the session past the ledger's end. A newer node can vouch for the size
-// of the old one's next answer, so a liar gains nothing by passing for old.
-func agreeAcrossSizes(behind, ahead word[rowsReply]) (rowsReply, error) {
-	a, b := behind.answer, ahead.answer
-	b.Size, b.Time, b.body = a.Size, a.Time, a.body
-	if ahead.from.greeted.Load() || !reflect.DeepEqual(a, b) {
-		return rowsReply{}, errIncomparable
-	}
-	a.Time = min(a.Time, ahead.answer.Time)
-	return a, nil
 }

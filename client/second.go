@@ -79,7 +79,7 @@ func (s *seconds) add(q *question, tried []*node) {
 	}
 }
 
-// take tells whether the answer to a copy is one to the question. "Busy" is not, nor is "invalid", which an older release says of a call that it lacks.
+// take tells whether the answer to a copy is one to the question. "Busy" is not, nor is "invalid", which a node says of a call that its release lacks.
 func (s *seconds) take(from *second) bool {
 	s.open = slices.DeleteFunc(s.open, func(other *second) bool { return other == from })
 	if err := from.answer.err; err != nil {

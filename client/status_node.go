@@ -50,11 +50,11 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer, ask askAccou
 
 var errEnded = errors.New("it still runs, though a recovery order has ended it: its owner must stop it, and delete its signing.key")
 
-// predatesOrder tells whether a node is from before the client's recovery order. A node of release 0.4.0 names only the order's signers.
+// predatesOrder tells whether a node is from before the client's recovery order.
 func (c *Client) predatesOrder(name string, account *Account) bool {
 	trust := c.Order()
 	o := trust.Order()
-	return o != nil && (!slices.Equal(account.OrderSigners, o.Signers()) || account.Order != "" && account.Order != trust.Fingerprint() ||
+	return o != nil && (!slices.Equal(account.OrderSigners, o.Signers()) || account.Order != trust.Fingerprint() ||
 		slices.ContainsFunc(trust.Sets()[:o.Set.Number], func(set entry.NodeSet) bool { return set.Has(name) }))
 }
 

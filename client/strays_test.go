@@ -1,20 +1,17 @@
 package client_test
 
 import (
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestAStrayCopySavesNothingBehindAWriteThatALaterCallHasRepeated(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+	underFencesAndGuards(t, func(t *testing.T, nodes *unreliable) {
 		var stray, last *entry.Request
 		answer := func(call *fakeCall, q *entry.Request) {
 			last = q
@@ -38,8 +35,8 @@ func TestAStrayCopySavesNothingBehindAWriteThatALaterCallHasRepeated(t *testing.
 			if first := nodes.judge(stray, nil, false).Results[0]; first.Outcome == protocol.Saved {
 				t.Error("the first write was saved after the second")
 			}
-			if last.Expiry%100 != 0 {
-				t.Errorf("a new write went with the expiry %v", last.Expiry)
+			if last.IsGuard() || !last.HasExtras() && last.Expiry%100 != 0 {
+				t.Errorf("a new write went with the expiry %v and %+v", last.Expiry, last.Extras)
 			}
 		})
 	})

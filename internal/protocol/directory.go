@@ -55,8 +55,7 @@ func (d *DirectoryReply) HeldAfter(held int) (int, error) {
 	return then, nil
 }
 
-// DirectoryCall asks for the page of a DirectoryReply that follows so many links. A call with no body asks for the whole,
-// and nodes before 0.3.0 answer with the whole in any case.
+// DirectoryCall asks for the page of a DirectoryReply that follows so many links. A call with no body asks for the whole.
 type DirectoryCall struct{ Held int }
 
 // Append appends the call.

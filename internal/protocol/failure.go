@@ -74,8 +74,6 @@ func ParseFailure(b []byte) (*Failure, error) {
 	return f, r.Finish("failure")
 }
 
-// Clients of release 0.3.0 know no details, and tell the following failures by their words. So those words must stay.
-
 // UnknownCall is the answer to a call of a kind that this release lacks.
 func UnknownCall(kind Kind) *Failure {
 	return &Failure{CodeInvalid, fmt.Sprintf("calls of kind %d are unknown to this release", kind), DetailUnknownCall}

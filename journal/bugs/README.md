@@ -412,7 +412,7 @@ Earlier releases, their data, and the way from one release to the next.
 - [A release that was started before the vote changed the node's folder](upgrades/ops6-early-start-changes-folder.md)
 - [A recovered node opened its folder under a release that was not accepted](upgrades/recovered-node-opens-too-soon.md)
 - [Damaged voters of a recovery could not learn that their release was accepted](upgrades/damaged-new-voters-stay-closed.md)
-- [A put that had timed out at a node of 0.4.0 replaced a later, confirmed put (open)](upgrades/late-copy-through-old-node.md)
+- [A put that had timed out at a node of 0.4.0 replaced a later, confirmed put](upgrades/late-copy-through-old-node.md)
 
 ## Client
 
@@ -495,7 +495,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [On a starved machine, calls on detours can time out (open)](client/detours-on-one-core.md)
 - [A client that reaches only a retired node is not served](client/retired-node-is-no-guide.md)
 - [A stale read went backward on a profile that could not be written](client/unstored-session-goes-back.md)
-- [A revoked key's repeat of a saved write is told "not now" (open)](client/revoked-repeat-not-now.md)
+- [A revoked key's repeat of a saved write is told "not now"](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
 - [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
 - [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write](client/core8-cancelled-writes-push-expiry.md)

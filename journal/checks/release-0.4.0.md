@@ -42,7 +42,7 @@ Four scripts have no case left, so tests of this repository run in their place.
 
 ## An upgrade under load, and the SDK of 0.3.0
 
-Twelve voters of 0.3.0 go through the steps of [upgrading.md](../../docs/upgrading.md#from-030) on 8 cores. The `bench` of each release offers 3,000 writes/s throughout, and checks each answer against its model.
+Twelve voters of 0.3.0 go through the steps of [upgrading.md](../../docs/upgrading.md#from-an-older-release) on 8 cores. The `bench` of each release offers 3,000 writes/s throughout, and checks each answer against its model.
 A member's program runs beside them twice: built on the SDK of 0.3.0, and rebuilt unchanged on the new one. It issues and sells bills, repeats each write, tries a second sale, reads each result, verifies each receipt, and finds every write in its feed.
 The old clients stay on after the rise to version 4. No write may fail or take 2 s.
 

@@ -101,3 +101,23 @@ exporting those for one caller would have widened four interfaces for good.
 | tests and labs | 712 | 1,037 |
 
 That leaves out the counter, the data folder, consensus and the SDK, whose code for old releases went with their own changes.
+
+## The floor of 0.6.0
+
+Release 0.6.0 runs only beside 0.5.0. Older networks upgrade with a pause, or by way of 0.5.0. Three refusals keep it so, and each gives the step to take:
+
+| who meets whom | how it tells |
+|---|---|
+| a node, an older node | The greeting supports less than version 5. |
+| a node, a client of 0.4.0 | Its Hello promises fences, but no renewal. Only writes are turned away. |
+| a client, an older node | It asks for the node's status, but only while the ledger still accepts a release that old. It then sends no write to that node, or under it as leader. Reads and `status` go on, since an upgrade needs them. |
+
+We first meant to have the client refuse any ledger that accepts an old release. That would have stopped every network which had not yet dropped one, and the vote to drop it.
+
+The client's check is not airtight. It misses an old leader that it cannot reach, or whose status it has yet to hear, behind an entry node of 0.5.0. Clients from before 0.4.0 send no Hello, so a node cannot tell them
+from any other program that speaks the protocol. They get what such programs get.
+
+**Deleted:** the client's own objections for leaders of 0.4.0, which cost each event a read under version 4; agreement between reads of different sizes; every branch on whether a node had taken the Hello;
+`lacksMarks` and its five uses; the server's two checks of the version; the first mark of a fence; the second lock on an export; and the separate promise of renewal.
+
+**Kept:** the client's fallback for a node that lacks After, since 0.5.0 lacks it under rules before version 4; the suffixes in the name of a forwarded line, which 0.5.0 sends; and all that reads stored data.

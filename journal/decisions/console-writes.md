@@ -43,4 +43,4 @@ would tie a bill's salt to one browser, so `/v1/proofs/salted` also derives it f
 
 - The description of a credit's issue left out its nominated, advising and confirming banks. `instruction show` and an offline draft show only that description, so a checker approved unseen who could honour. A record's `shared` was missing likewise.
 - Clients of 0.3.0 were run against a ledger with controls, offers and paper. None gave a wrong state or skipped an event. But their errors speak of malformed data, and `verify` says "Valid: invalid write". A node could refuse such a client
-  in better words only by decoding each row that it serves, as the old release would. We chose to list the messages in [the upgrade's page](../../docs/upgrading.md#from-030), and reworded the two that come from the nodes.
+  in better words only by decoding each row that it serves, as the old release would. We chose to list the messages in [the upgrade's page](../../docs/upgrading.md#from-an-older-release), and reworded the two that come from the nodes.

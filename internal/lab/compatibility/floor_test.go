@@ -10,15 +10,17 @@ import (
 )
 
 // This is the upgrade with a pause, as docs/upgrading.md gives it, with both mistakes that an operator can make on the way.
-func TestANetworkOlderThan030IsRefusedAsPeersAndUpgradesWithAPause(t *testing.T) {
+func TestANetworkOlderThan050IsRefusedAsPeersAndUpgradesWithAPause(t *testing.T) {
 	effort.Long(t)
-	for _, release := range []string{"0.1.0", "0.2.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			old := earlier(t, release)
 			n := revive(t, "testdata/networks/"+release+".tar.gz", "")
 			n.startAll(old)
 			n.checkWaitsForTheVote("n1", old)
+
+			n.checkRefusesWrite(n.binary, "upgrade the nodes first")
 
 			n.accept(old)
 			check(t, n.Stop("n1"))
@@ -35,9 +37,24 @@ func TestANetworkOlderThan030IsRefusedAsPeersAndUpgradesWithAPause(t *testing.T)
 			check(t, n.Down())
 			n.startAll(n.binary)
 			n.run("record get beside --as net/members/insurer1")
+			if release == "0.4.0" { // Earlier clients promise nothing, like any other program that speaks the protocol.
+				n.checkRefusesWrite(old, "upgrade this program")
+			}
 			n.raise()
 			n.checkOldReceipts()
 		})
+	}
+}
+
+// checkRefusesWrite expects a program's write to fail with some advice, and to leave nothing.
+func (n revived) checkRefusesWrite(binary, advice string) {
+	n.t.Helper()
+	output, err := n.command(binary, "record put unsaved yes --timeout 3s --as net/members/bank1").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), advice) {
+		n.t.Errorf("the write gives %v: %s", err, output)
+	}
+	if output, err := n.command(binary, "record get unsaved --as net/members/bank1").CombinedOutput(); err == nil {
+		n.t.Errorf("the write is saved: %s", output)
 	}
 }
 

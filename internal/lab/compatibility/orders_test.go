@@ -15,13 +15,14 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/version"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
 
 var everyOrder = flag.Bool("orders", false, "play all 80 orders of an upgrade's steps, and not four")
 
-// upgrade is a stored network of three, on the real program of 0.3.0 and on this build.
+// upgrade is a stored network of three, on the real program of its release and on this build.
 type upgrade struct {
 	revived
 	old      string
@@ -67,7 +68,7 @@ func TestEveryOrderOfAnUpgrade(t *testing.T) {
 		}
 		t.Run(strings.Join(order, ","), func(t *testing.T) {
 			t.Parallel()
-			u := beginUpgrade(t, uint64(i))
+			u := beginUpgrade(t, "0.5.0", uint64(i))
 			for _, step := range order {
 				upgradeSteps[step](u)
 				u.tryWrite()
@@ -81,12 +82,12 @@ func TestEveryOrderOfAnUpgrade(t *testing.T) {
 func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	u := beginUpgrade(t, 0)
+	u := beginUpgrade(t, "0.3.0", 0)
 	u.vote()
 	check(t, u.Stop("n1"))
 	data, counter := u.DataDir("n1"), u.counter("n1")
 	oldCounter := must(os.ReadFile(counter))
-	u.move(u.binary, "n1")
+	u.move(u.binary, u.Nodes()...)
 	check(t, u.AwaitConfirmed(u.ctx, u.Nodes()...))
 	u.mustWrite()
 	for _, c := range []struct {
@@ -115,7 +116,7 @@ func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 func TestAStartOf030InTheMiddleOfTheFenceCostsTheNodeNothing(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	u := beginUpgrade(t, 0)
+	u := beginUpgrade(t, "0.3.0", 0)
 	u.vote()
 	counter := u.counter("n1")
 	check(t, errors.Join(u.Down(), os.Mkdir(counter+".moving", 0o700), os.Rename(counter, counter+".moving/value.counter")))
@@ -125,17 +126,21 @@ func TestAStartOf030InTheMiddleOfTheFenceCostsTheNodeNothing(t *testing.T) {
 	u.finish()
 }
 
-func beginUpgrade(t *testing.T, seed uint64) *upgrade {
-	u := &upgrade{old: earlier(t, "0.3.0"), runs: map[string]string{}, fenced: map[string]bool{}, random: rand.New(rand.NewPCG(seed, 0))}
-	u.revived = revive(t, stored030, next)
+func beginUpgrade(t *testing.T, release string, seed uint64) *upgrade {
+	u := &upgrade{old: earlier(t, release), runs: map[string]string{}, fenced: map[string]bool{}, random: rand.New(rand.NewPCG(seed, 0))}
+	u.revived = revive(t, "testdata/networks/"+release+".tar.gz", next)
 	u.writer = localnettest.Client(t, u.Network, "insurer1")
+	write := u.mustWrite
+	if release != version.OldestPeer {
+		write = func() { u.runOn(u.old, "record put begun yes --timeout 1m --as net/members/insurer1") }
+	}
 	u.move(u.old, u.Nodes()...)
 	check(t, u.AwaitConfirmed(u.ctx, u.Nodes()...))
-	u.mustWrite()
+	write()
 	check(t, errors.Join(u.Stop("n1"), os.CopyFS(u.copyDir(), os.DirFS(u.DataDir("n1")))))
 	u.move(u.old, "n1")
 	check(t, u.AwaitConfirmed(u.ctx, u.Nodes()...))
-	u.mustWrite()
+	write()
 	return u
 }
 
@@ -154,7 +159,7 @@ func (u *upgrade) move(binary string, nodes ...string) {
 		case binary == u.old && u.fenced[node] && outcome != "":
 			u.t.Fatalf("0.3.0 starts on %s after this build has run there", node)
 		case binary == u.old && !u.accepted && outcome != opened:
-			u.t.Fatalf("0.3.0 does not start on %s before the vote", node)
+			u.t.Fatalf("the old release does not start on %s before the vote", node)
 		case binary == u.binary && outcome == "":
 			u.t.Fatalf("this build does not start on %s", node)
 		case binary == u.binary && !u.accepted:
@@ -216,9 +221,16 @@ func (u *upgrade) killFirstStarts() {
 	}
 }
 
-// goBack must work until the release is accepted.
+// goBack must work until the release is accepted. A node that has opened its stores on this build stays on that.
 func (u *upgrade) goBack() {
-	if u.move(u.old, triers...); !u.accepted {
+	for _, node := range triers {
+		if u.stop(node, u.Stop); u.fenced[node] {
+			u.move(u.binary, node)
+		} else {
+			u.move(u.old, node)
+		}
+	}
+	if !u.accepted {
 		u.mustWrite()
 	}
 }

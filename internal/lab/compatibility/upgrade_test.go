@@ -24,30 +24,26 @@ import (
 
 const (
 	stored030 = "testdata/networks/0.3.0.tar.gz"
+	stored050 = "testdata/networks/0.5.0.tar.gz"
 	// next is a code version that no stored network has accepted.
 	next = "next"
 	// slowest is the most that a write may take while a majority is up.
 	slowest = 2 * time.Second
 )
 
-func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.3.0") }
-
-func TestANetworkOf040IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.4.0") }
-
-func TestANetworkOf050IsUpgradedUnderLoad(t *testing.T) { upgradeUnderLoad(t, "0.5.0") }
-
-// upgradeUnderLoad takes the nodes from a real release to this build one at a time, and the members then raise the rules. All the while
-// that release's load generator writes, and checks each answer against its model, and so do clients on this build's SDK.
-func upgradeUnderLoad(t *testing.T, release string) {
+// The nodes go from the real last release to this build one at a time, and the members then raise the rules. Until then that
+// release's load generator writes, and checks each answer against its model. Clients on this build's SDK do so throughout.
+func TestANetworkOf050IsUpgradedUnderLoad(t *testing.T) {
 	effort.Long(t)
-	old := earlier(t, release)
-	n := revive(t, "testdata/networks/"+release+".tar.gz", next)
+	old := earlier(t, "0.5.0")
+	n := revive(t, stored050, next)
 	n.startAll(old)
 	// To the old release a stored network that is over a day old has had an outage, after which it takes no write for 5 s or more.
 	n.runOn(old, "record put awake yes --timeout 1m --as net/members/bank1")
-	var traffic background
+	var traffic, oldTraffic background
 	defer traffic.stop()
-	traffic.repeat(func(int) { n.benchOn(old) })
+	defer oldTraffic.stop()
+	oldTraffic.repeat(func(int) { n.benchOn(old) })
 	saved := make([][]*receipt.Receipt, 3)
 	for i, member := range []string{"bank1", "bank3", "insurer1"} { // The last owns no node.
 		c := localnettest.Client(t, n.Network, member)
@@ -55,8 +51,9 @@ func upgradeUnderLoad(t *testing.T, release string) {
 	}
 
 	// Each stage lasts long enough for the load to meet it.
+	programs := []string{old, n.binary}
 	stage := func(name string) {
-		for _, binary := range []string{old, n.binary} {
+		for _, binary := range programs {
 			n.tradeOn(binary, fmt.Sprint(name, "-", binary == old))
 		}
 		time.Sleep(time.Second)
@@ -76,7 +73,11 @@ func upgradeUnderLoad(t *testing.T, release string) {
 		check(t, n.AwaitConfirmed(n.ctx, n.Nodes()...))
 		stage(node + "-again")
 	}
+	oldTraffic.stop()
+	n.runOn(old, "verify receipts --genesis net/genesis.json")
 	n.raise()
+	n.checkRefusesWrite(old, "cannot keep its writes in order: upgrade it")
+	programs = programs[1:]
 	stage("raised")
 	leader := must(n.Leader(n.ctx))
 	check(t, errors.Join(n.Kill(leader), n.Start(leader), n.AwaitConfirmed(n.ctx, n.Nodes()...)))
@@ -86,7 +87,6 @@ func upgradeUnderLoad(t *testing.T, release string) {
 		n.checkHeld(receipts)
 	}
 	n.checkOldReceipts()
-	n.runOn(old, "verify receipts --genesis net/genesis.json")
 }
 
 // background runs functions again and again, until stop.
@@ -162,8 +162,8 @@ func (n revived) tradeOn(binary, number string) {
 func TestUntilItsReleaseIsAcceptedANodeChangesNothing(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	old := earlier(t, "0.3.0")
-	n := revive(t, stored030, next)
+	old := earlier(t, "0.5.0")
+	n := revive(t, stored050, next)
 	n.startAll(old)
 	n.run("export --as net/auditors/auditor1 --out export")
 	n.checkWaitsForTheVote("n1", old)

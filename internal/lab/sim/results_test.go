@@ -496,29 +496,6 @@ func TestBusyFollowersDoNotPassForANarrowLine(t *testing.T) {
 	})
 }
 
-func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
-	story(t, 5, func(s *stage) {
-		apart(s, 0)
-		last := s.node(2).release
-		last.Supports = 3
-		for _, n := range []int{1, 3, 4, 5} {
-			s.node(n).Greeted("n2", last)
-		}
-		s.record(sentTo(2), func(l letter) bool {
-			proves := l.Kind >= consensus.KindAskPreVote && l.Kind <= consensus.KindVote && l.Traits != 0
-			s.expect(l.Kind <= consensus.KindOust && !proves, "n2 is sent %+v", l.Message)
-			return false
-		})
-		s.narrowLines(30_000, 1)
-		s.heavyLoad(3 * time.Second)
-		s.expect(s.leader() > 1, "n1 still leads")
-		if s.leader() != 2 {
-			s.elect(2)
-		}
-		s.save(2)
-	}, atVersion3)
-}
-
 // One answer to a ping is seconds late, just before the lead is passed. The word to stand is then lost.
 func TestOneLateAnswerDoesNotHaltWritesForAnHeir(t *testing.T) {
 	story(t, 3, func(s *stage) {

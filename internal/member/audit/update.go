@@ -170,18 +170,14 @@ func endsInLoss(size uint64, lost []copies.Span) error {
 }
 
 // lock makes a folder, and keeps other updates out of it. Of two at once, the one with the older checkpoint could
-// publish last. The lock on a name reaches the other machines that use a share. Release 0.3.0 locks the folder itself.
+// publish last. The lock on a name reaches the other machines that use a share.
 func lock(dir string) (unlock func(), err error) {
 	if err := files.MakeSharedDir(dir); err != nil {
 		return nil, err
 	}
-	unlockDir, err := files.LockDir(dir)
+	name, err := files.LockName(filepath.Join(dir, unfinishedFile), 0o666)
 	if err == nil {
-		var name *files.Name
-		if name, err = files.LockName(filepath.Join(dir, unfinishedFile), 0o666); err == nil {
-			return func() { name.Unlock(); unlockDir() }, nil
-		}
-		unlockDir()
+		return name.Unlock, nil
 	}
 	if errors.Is(err, files.ErrLocked) {
 		return nil, fmt.Errorf("another export into %s is running, so wait for it to end: %w", dir, err)

@@ -18,7 +18,7 @@ import (
 )
 
 // earlierReleases are the code versions that cannot run a new ledger. A report does not say what its release supports.
-var earlierReleases = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"}
+var earlierReleases = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"}
 
 // NewCharter gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
 func NewCharter(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {

@@ -68,7 +68,7 @@ func TestANodeThatLostItsGenesisIsGivenItAgain(t *testing.T) {
 }
 
 func TestNoCharterIsMadeOfCardsWhoseReleaseCannotRunIt(t *testing.T) {
-	for _, code := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
+	for _, code := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		node := &governance.Admission{Report: governance.Report{Node: "n1", Code: code}}
 		if _, err := founding.NewCharter("old", governance.DefaultRules(), []founding.Card{{Node: node}}); err == nil || !strings.Contains(err.Error(), "cannot run") {
 			t.Errorf("a card of %s gives %v", code, err)

@@ -107,9 +107,7 @@ func (c *Core) askDisownings() {
 	first := sort.Search(len(c.tail.checkpoints), func(i int) bool { return c.tail.checkpoints[i].root.Term >= c.log.Term() })
 	m := &Message{Kind: KindAskDisown, Stories: d.stories, Marks: spreadMarks(c.tail.checkpoints[first:])}
 	for name := range c.otherVoters() {
-		if !c.peers.link(name).lacksMarks() {
-			c.send(name, m)
-		}
+		c.send(name, m)
 	}
 }
 

@@ -105,7 +105,7 @@ func (c *Core) signedByQuorum(certificate *entry.Certificate) bool {
 
 // provePrefix shows a follower that refuses this leader's entries what the certified ledger holds up to its commit point.
 func (c *Core) provePrefix(p *progress, size uint64) {
-	if c.certificate == nil || size == 0 || p.link.lacksMarks() || c.clock.since(p.provedAt) < c.timing.Heartbeat {
+	if c.certificate == nil || size == 0 || c.clock.since(p.provedAt) < c.timing.Heartbeat {
 		return
 	}
 	size, p.provedAt = min(size, c.certificate.Size), c.clock.now

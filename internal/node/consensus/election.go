@@ -185,17 +185,12 @@ func (c *Core) askRest(invited bool) {
 	}
 	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {
-		if !c.election.preVotes[name] && c.mayAsk(name) {
+		if !c.election.preVotes[name] {
 			ask := c.ownCampaign().ask(KindAskPreVote)
 			ask.Invited, ask.Traits = invited, (Said | Proved).when(c.log.Roster().ProvesElections())
 			c.send(name, ask)
 		}
 	}
-}
-
-// mayAsk leaves out a voter whose release cannot sign the vote that this node's log needs.
-func (c *Core) mayAsk(name string) bool {
-	return !c.log.Roster().ProvesElections() || !c.peers.link(name).lacksMarks()
 }
 
 // supports goes by term and log alone. This node's log may not yet list the candidate as a voter, or
@@ -285,9 +280,7 @@ func (c *Core) stand() {
 		if ask.Nonce = c.config.Nonce; c.log.Roster().ProvesElections() {
 			ask.Traits, ask.Tree = Said|Proved, bid.Root
 		}
-		if c.mayAsk(name) {
-			c.sendAfterSync(name, ask)
-		}
+		c.sendAfterSync(name, ask)
 	}
 }
 

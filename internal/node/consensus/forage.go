@@ -23,7 +23,7 @@ type forage struct {
 func (c *Core) considerForaging(from string, pong *Message) {
 	roster, longLag := c.log.Roster(), c.limits.longLag()
 	if c.forage.supplier == "" && pong.Size > c.log.Size()+longLag && pong.Sound && c.leading == nil && c.doubts() && pong.Traits.has(Doubts) &&
-		isVoter(roster, c.name) && !c.peers.link(from).lacksMarks() && !c.farBehind(c.log.Size(), pong.Size) {
+		isVoter(roster, c.name) && !c.farBehind(c.log.Size(), pong.Size) {
 		c.forage = forage{asking: asking{supplier: from}, until: pong.Size - longLag, movingAt: c.clock.now}
 	}
 }

@@ -126,7 +126,7 @@ func (c *Core) onPing(from string, m *Message) {
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
-		Traits: (Said | traits).when(traits != 0 && !c.peers.link(from).lacksMarks()), LogTime: c.log.Time(),
+		Traits: (Said | traits).when(traits != 0), LogTime: c.log.Time(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.peers.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault

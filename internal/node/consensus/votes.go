@@ -13,12 +13,6 @@ func (c *Core) Greeted(name string, release governance.Release) {
 	l.release, l.greetedAt = release, c.clock.now
 }
 
-// lacksMarks tells whether a peer has said that its release is from before proved elections. It cannot decode the kinds of
-// message from KindPrefix on, or one that is Proved.
-func (l *link) lacksMarks() bool {
-	return l.release.Supports > 0 && l.release.Supports < governance.ProvedElections.Version()
-}
-
 func (c *Core) releaseOf(name string) governance.Release {
 	if name == c.name {
 		return c.config.Release

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/version"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -24,9 +25,7 @@ const (
 	maxTroubles     = 1000
 )
 
-// The oldest release that this one links to is 0.3.0. Earlier ones do not say in their greeting what they support, or
-// refuse the handshake.
-const upgradeStep = "a release older than 0.3.0 cannot link to this one, so stop all such nodes, and start them on this release as docs/upgrading.md says"
+const upgradeStep = "a release older than " + version.OldestPeer + " cannot link to this one, so stop all such nodes, and start them on this release as docs/upgrading.md says"
 
 var errTooOld = errors.New("its release is too old: " + upgradeStep)
 
@@ -84,7 +83,7 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 		ours.Proof = known.proof
 	}
 	theirs, err := exchange(ctx, conn, ours)
-	if err == nil && theirs.Supports == 0 {
+	if err == nil && theirs.Supports < version.OldestPeerSupports {
 		err = errTooOld
 		m.logOnce(theirs.Report.Node, err)
 	}

@@ -185,12 +185,12 @@ func TestALaggingNodeAcceptsAPeerOnProofOfItsAdmission(t *testing.T) {
 	}
 }
 
-func TestAPeerThatIsOlderThan030IsRefused(t *testing.T) {
+func TestAPeerThatIsOlderThan050IsRefused(t *testing.T) {
 	c := governancetest.New(1, 12, 3)
 	m, _ := meshOf(t, c, c.Node("n1"))
 	old, _ := meshOf(t, c, c.Node("n2"))
 	address, _ := listen(t, answer(old, func(_ context.Context, conn *tls.Conn, _ sig.PublicKey) {
-		_ = writeFrame(conn, map[string]any{"ledger": c.Genesis.ID(), "report": old.Report, "instance": "old"}) // all that 0.2.0 says
+		_ = writeFrame(conn, map[string]any{"ledger": c.Genesis.ID(), "report": old.Report, "instance": "old", "supports": 4})
 		_, _ = readGreeting(conn)
 	}))
 	m.Dial = map[string]string{"n2": address}

@@ -45,7 +45,7 @@ func (c *session) tellClock() {
 func (c *session) fences() (bool, error) {
 	hello := c.hello.Load()
 	if hello != nil && hello.Fences && !hello.Renews {
-		return false, protocol.Failf(protocol.CodeInvalid, "node %s runs release %s, which takes writes only from clients of release 0.5.0 or later: upgrade this program", c.Name, version.Code)
+		return false, protocol.Failf(protocol.CodeInvalid, "node %s runs release %s, which takes writes only from clients of release %s or later: upgrade this program", c.Name, version.Code, version.OldestPeer)
 	}
 	return hello != nil && hello.Fences, nil
 }

@@ -15,3 +15,5 @@ A field that waits for version 5 would leave ledgers under version 4 without the
 
 **Cost.** An entry node of 0.4.0 drops the promise, so late copies are sure to be stopped only once all nodes are upgraded. Under a leader of 0.4.0, a member's writes may wait in two lines and so get two shares.
 A forwarded batch has 7 more bytes.
+
+**Since 0.6.0.** Nodes now turn away the writes of 0.4.0's clients, so its script has gone. `TestANetworkOlderThan050IsRefusedAsPeersAndUpgradesWithAPause` checks that.

@@ -1,4 +1,4 @@
-# A revoked key's repeat of a saved write is told "not now" (open)
+# A revoked key's repeat of a saved write is told "not now"
 
 **Found by** a reading of the promises, by a model, as [contradiction X11](../../checks/contradictions.md).
 
@@ -7,6 +7,9 @@ On real processes it was never "refused". The answer says to repeat the write un
 
 **Cause.** Nodes tell a revoked key nothing, and `Error.unjudged` makes that "not now".
 
-**Not tried.** "Unknown" is the true answer. But `unjudged` also serves reads, and the outbox and the check of refusals branch on its result.
+**Fix.** A write that ends on `forbidden`, or whose preparing read does, is "unknown" with `MayBeSaved`. The change is made as the error leaves the client, since the outbox and the check of refusals branch on "not now".
+A preview sends nothing, and stays "not now".
 
-**Test.** `TestTheRepeatOfASavedWriteUnderARevokedKeyIsUnknown` is an expected failure.
+**Cost.** A key that was never admitted is told "unknown" too. A node cannot tell it from one that the roster has forgotten.
+
+**Test.** `TestTheRepeatOfASavedWriteUnderARevokedKeyIsUnknown`, which was an expected failure.

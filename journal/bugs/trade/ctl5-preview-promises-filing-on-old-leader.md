@@ -18,3 +18,5 @@ it runs the rules as the preview does, and takes their objection as a leader's. 
 **Test.** The script of this name in `internal/lab/known/testdata/fixed`, with real nodes of 0.4.0. It failed before the fix.
 
 **Cost.** Before version 5, one more linearizable read for each event, and two or more under controls. A ledger that was founded earlier costs each client one read afterwards. A new ledger costs none.
+
+**Since 0.6.0.** Clients now send no write to a node of 0.4.0, so this fix and its script have gone. `TestANetworkOlderThan050IsRefusedAsPeersAndUpgradesWithAPause` checks that.

@@ -1,4 +1,4 @@
-# A put that had timed out at a node of 0.4.0 replaced a later, confirmed put (open)
+# A put that had timed out at a node of 0.4.0 replaced a later, confirmed put
 
 **Found by** [an independent check of a record of calls](../../checks/timer-and-leader-fixes-tested.md), by a model.
 
@@ -11,4 +11,6 @@ When the node resumed, the first put replaced the second in 2 rounds of 5. With 
 
 **Not tried.** Under a leader of 0.4.0 only the client can help. It would have to hold the later write until the copy has expired, which takes up to 30 s.
 
-**Test.** The script `late-copy-through-old-node` is expected to fail.
+**Fix.** Release 0.6.0 [runs only beside 0.5.0](../../decisions/a-floor-for-old-releases.md#the-floor-of-060). Its nodes do not link to one of 0.4.0, and its clients send such a node no write.
+
+**Test.** `TestANetworkOlderThan050IsRefusedAsPeersAndUpgradesWithAPause` checks both refusals. The script `late-copy-through-old-node` now pauses a node of 0.5.0, and must hold.
