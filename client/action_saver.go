@@ -34,6 +34,7 @@ type actionLedger interface {
 	Roster(ctx context.Context, read Read) (*governance.Roster, error)
 	Write(ctx context.Context, write entry.Write) (*Saved, error)
 	isSaved(ctx context.Context, e *trade.Event) (bool, error)
+	mayHaveOldFilings(ctx context.Context) bool
 	referredTo(ctx context.Context, row []byte) (*Event, error)
 	savedUnder(ctx context.Context, ref string) (*Event, error)
 }

@@ -26,7 +26,7 @@ func (s actionSaver) certify(ctx context.Context, a *Action, e *trade.Event, isN
 		s.beforeFiling = s.checkEarlierClaims
 	}
 	for range certifyTries {
-		if e.Claim, err = s.claimToCertify(ctx, e); err != nil {
+		if err = s.fillClaim(ctx, e, isNew); err != nil {
 			return nil, err
 		}
 		if saved, err = s.send(ctx, a, e); !endedBy(err, trade.RuleConflict) {
@@ -36,17 +36,20 @@ func (s actionSaver) certify(ctx context.Context, a *Action, e *trade.Event, isN
 	return nil, softened(err)
 }
 
-func (s actionSaver) claimToCertify(ctx context.Context, e *trade.Event) (trade.Claim, error) {
+// fillClaim takes the claim that the event's reference has saved, or else the one that is true now.
+func (s actionSaver) fillClaim(ctx context.Context, e *trade.Event, isNew bool) error {
 	first, found, err := s.eventOfReference(ctx, e)
-	if found || err != nil {
-		return first.Claim, err
+	if e.Claim = first.Claim; found || err != nil {
+		return err
 	}
 	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
-	if hasRule(err, trade.RuleNotFound) {
-		return trade.Claim{}, nil
+	if e.Claim = (trade.Claim{}); hasRule(err, trade.RuleNotFound) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	if err != nil {
-		return trade.Claim{}, err
+	if e.Claim = bill.Claim(); !isNew && s.ledger.mayHaveOldFilings(ctx) {
+		return s.checkEarlierClaims(ctx, *e)
 	}
-	return bill.Claim(), nil
+	return nil
 }

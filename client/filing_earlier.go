@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
@@ -57,6 +58,16 @@ func (s actionSaver) checkEarlierPresentations(ctx context.Context, e trade.Even
 		keys = append(keys, s.filedKey(e))
 	}
 	return s.checkEarlierFilings(ctx, keys)
+}
+
+// mayHaveOldFilings tells whether the member may have filed a write before version 5. The rules cannot tell such a call once
+// its bill has changed, and would let one key save it. So the client must look even if the rules do not ask for an approval.
+func (c *Client) mayHaveOldFilings(ctx context.Context) bool {
+	if c.genesis.Roster().Has(governance.StrictControls) {
+		return false
+	}
+	first, err := c.Scan(ctx, Read{}, trade.Key(trade.KindInstruction, c.profile.Name+"/"), nil, 1)
+	return err != nil || len(first.Rows) > 0
 }
 
 // checkEarlierClaims is checkEarlierPresentations for a certification whose claim the client has filled in.

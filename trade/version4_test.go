@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -106,7 +105,7 @@ func TestPresentationFiledUnderVersion4IsApprovedUnderVersion5(t *testing.T) {
 	w.signs(t, checker, "saved", approved(present, anyKey, checker, 1))
 }
 
-// A client of 0.4.0 repeats a call with its bill as that now is, and does not look for an earlier filing.
+// A client may repeat a call with its bill as that now is, and not look for an earlier filing.
 func TestACancelledCallStaysSoOnceItsBillHasChanged(t *testing.T) {
 	present := func(w *world, ref string) entry.Write {
 		bills := []trade.BillVersion{{ID: controlledBill, Version: w.bill(controlledBill).Version}}
@@ -116,26 +115,19 @@ func TestACancelledCallStaysSoOnceItsBillHasChanged(t *testing.T) {
 		bill := w.bill(controlledBill)
 		return trade.Event{Op: trade.OpCertify, Document: controlledBill, Ref: ref, Claim: bill.Claim()}.Write()
 	}
-	cancelledUnder := func(version int, call func(*world, string) entry.Write) *world {
+	cancelled := func(call func(*world, string) entry.Write) *world {
 		w := controlled(t)
-		w.setVersion(version)
+		w.setVersion(governance.StrictControls.Version())
 		w.want(t, "saved", "bank2", trade.IssueCredit("bank2/L", trade.CreditParties{Beneficiary: party("bank1")}, trade.CreditTerms{Expiry: trade.MaxExpiry, Cap: trade.Whole}))
 		first := call(w, "p")
 		w.signs(t, anyKey, "saved", filed(first, 0))
 		w.signs(t, anyKey, "saved", trade.CancelInstruction(trade.InstructionID("bank1", first.Body()), 1))
 		w.signs(t, anyKey, "saved", trade.Transfer(controlledBill, 1, party("bank1")))
-		w.setVersion(governance.StrictControls.Version())
 		return w
 	}
 	for _, call := range []func(*world, string) entry.Write{present, certify} {
-		w := cancelledUnder(governance.StrictControls.Version(), call)
+		w := cancelled(call)
 		w.signs(t, anyKey, "not now needs-approval", call(w, "p"))
 		w.signs(t, anyKey, "saved", call(w, "new"))
 	}
-	known.Bug(t, "call-cancelled-before-version-5", func() error {
-		if w := cancelledUnder(4, present); w.lead("bank1", present(w, "p")) == nil {
-			return known.Symptom("one key has saved the presentation under the reference of a cancelled one")
-		}
-		return nil
-	})
 }

@@ -586,7 +586,8 @@ Bills, credits, documents and bulk issue.
 - [A successor could not draw on an inherited credit with a new bill](trade/trade4-inherited-credit-takes-no-bill.md)
 - [A take without a version still consented to a new holder's offer](trade/dev6-take-consents-after-new-holder.md)
 - [A confirmer accepted, without a version, an amendment that had replaced the one it read](trade/dev6-confirmer-accepts-replaced-amendment.md)
-- [A presentation that 0.4.0 has refused is saved under version 5 (open)](trade/dev6-refused-presentation-saved-after-upgrade.md)
+- [A presentation that 0.4.0 has refused is saved under version 5](trade/dev6-refused-presentation-saved-after-upgrade.md)
+- [A call that was cancelled before version 5 was saved once its bill had changed](trade/call-cancelled-before-version-5.md)
 - [A second bulk issue over the same items crashed the program](trade/dev6-second-bulk-pass-panics.md)
 - [An approval took another document for the filed one](trade/cli7-approval-takes-another-document.md)
 - [An issue committed to a part of its file, and said nothing](trade/cli7-issue-commits-to-part-of-file.md)

@@ -118,6 +118,6 @@ The client's check is not airtight. It misses an old leader that it cannot reach
 from any other program that speaks the protocol. They get what such programs get.
 
 **Deleted:** the client's own objections for leaders of 0.4.0, which cost each event a read under version 4; agreement between reads of different sizes; every branch on whether a node had taken the Hello;
-`lacksMarks` and its five uses; the server's two checks of the version; the first mark of a fence; the second lock on an export; and the separate promise of renewal.
+`lacksMarks` and its five uses; the care for peers that cannot name members' clocks; the server's two checks of the version; the first mark of a fence; the second lock on an export; and the separate promise of renewal.
 
 **Kept:** the client's fallback for a node that lacks After, since 0.5.0 lacks it under rules before version 4; the suffixes in the name of a forwarded line, which 0.5.0 sends; and all that reads stored data.

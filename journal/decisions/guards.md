@@ -65,3 +65,8 @@ A thief with the same key can read a guard's id off the ledger, and so close a s
 ## Checks
 
 `TestWithStrays` adds clients that give calls up, and requests that are held for up to 3 s, to the simulator's random faults. A third of its ledgers vote guards in on the way.
+It catches each of four planted bugs within 110 seeds: no guards, a mark that stops only its own write, a horizon that is not stored, and a vote that frees the fenced strays.
+
+Its first 4,000 seeds found two more faults of *fences*, in 3 seeds, and none of guards. Nodes take a fence to expire within 30 s of ledger time. When the voters' clocks are wrong, a client's entry node can date it later.
+The leader then ignores a fence that lives for over a minute, and a node that restarts assumes too short a life for those in its store. Release 0.5.0 has both faults.
+To honour such fences would let any client close a subject for as long as it likes, so they stay in the known issue `fences-under-version-5`. The test excuses a stray only if it was saved before guards, behind such a fence.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/known"
-	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 // In these stories all voters start with clocks that are this far past the log. Either they are fast, or the ledger was off for so long.
@@ -78,21 +77,6 @@ func TestSlowOwnersThatAreAMinorityBackdateNothing(t *testing.T) {
 	}
 }
 
-func TestSlowOwnersBesideAnOlderNodeBackdateNothing(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		s.startPastTheGap(3)
-		last := s.node(1).release
-		last.Supports = 4
-		for n := 2; n <= 3; n++ {
-			s.node(n).Greeted("n1", last)
-			s.node(1).Greeted(s.machine(n).name, last) // so that it names no members
-		}
-		right := append(guests(9, gap, 1), gateway{"everywhere", gap, nil})
-		lag := gap - s.stepWith(right, s.atOwnNodes(3, 0)[1:]...)
-		s.expect(lag == 0, "ledger time lags by %v", lag)
-	}, atVersion3)
-}
-
 func TestOneFastGatewayAgainstAllOwnersAndManyGuestsOfOneNode(t *testing.T) {
 	storyAtVersion5(t, 4, func(s *stage) {
 		s.startPastTheGap(4)
@@ -151,17 +135,4 @@ func TestAJumpOfVotersAndMembersMovesNoLedgerTimeInARollingRestart(t *testing.T)
 		step := s.stepWith(nil)
 		s.expect(step == 0, "ledger time leaps by %v", step)
 	})
-}
-
-func TestMembersAreNamedOnlyToNodesThatCanReadThat(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		last := s.node(2).release
-		last.Supports = 4
-		s.node(1).Greeted("n2", last)
-		named := func(l letter) bool { return l.Kind == consensus.KindPing && l.Traits&consensus.Named != 0 }
-		toOld, toNew := s.record(sentBy(1), sentTo(2), named), s.record(sentBy(1), sentTo(3), named)
-		s.gateways = guests(2, 0)
-		s.runFor(100 * ms)
-		s.expect(len(toOld.caught) == 0 && len(toNew.caught) > 0, "only n3 is sent the names")
-	}, atVersion3)
 }

@@ -246,10 +246,9 @@ func (s *sender) checkOrder() {
 	positions, last := s.positions(), map[string]uint64{}
 	for _, write := range s.writes {
 		position := positions[string(write.Body())]
-		if position > 0 && position < last[write.Document] {
+		if position > 0 && position < last[write.Document] && !s.outranFences(position, last[write.Document]) {
 			fail("in-order", "%s is at %d, and an earlier write on %s at %d", write.Ref, position, write.Document, last[write.Document])
-		} else if position > 0 {
-			last[write.Document] = position
 		}
+		last[write.Document] = max(last[write.Document], position)
 	}
 }

@@ -5,13 +5,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/outbox"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 // impatient is a client that gives many calls up, and whose requests may be held up on their way for seconds.
@@ -141,7 +145,7 @@ func (c *impatient) checkCalls(positions map[string]uint64) {
 		var last uint64
 		for _, write := range c.writes[call[0]:call[1]] {
 			position := positions[string(write.Body())]
-			if position > 0 && position < last && c.maxBatch >= call[1]-call[0] {
+			if position > 0 && position < last && c.maxBatch >= call[1]-call[0] && !c.outranFences(position, last) {
 				fail("in-order", "%s is at %d, and an earlier write of its call at %d", write.Ref, position, last)
 			}
 			last = max(last, position)
@@ -149,6 +153,31 @@ func (c *impatient) checkCalls(positions map[string]uint64) {
 	}
 }
 
+const outranFences = "strays saved behind a fence that outran ledger time"
+
+// outranFences tells whether a stray has passed for the known reason: nodes count on a fence to expire within a request's
+// lifetime of ledger time, which wrong clocks can upset. That excuses nothing once guards are in force.
+func (w *world) outranFences(fence, stray uint64) bool {
+	if w.top.prefix(stray + 1).hasClocks {
+		return false
+	}
+	for r := w.top.prefix(fence + 1); ; r = r.parent {
+		header, _, err := entry.ParseHeader(r.data)
+		if must(err); header.Sealed && header.Seal.Expiry <= header.Time.Add(protocol.RequestLifetime) {
+			return false
+		} else if header.Sealed {
+			w.count(outranFences)
+			return true
+		}
+	}
+}
+
 func TestWithStrays(t *testing.T) {
-	playSeeds(t, runWithStrays, "calls given up", "guards", "strays saved", "strays stopped", "repeats of a call's last write", "votes for guards")
+	var outran atomic.Int64
+	playSeeds(t, func(seed uint64, trace io.Writer) Result {
+		result := runWithStrays(seed, trace)
+		outran.Add(int64(min(result.Counts[outranFences], 1)))
+		return result
+	}, "calls given up", "guards", "strays saved", "strays stopped", "repeats of a call's last write", "votes for guards")
+	known.Bug(t, "fences-under-version-5", func() error { return known.Excess("the number of such seeds", outran.Load(), 0, int64(*seeds/200+2)) })
 }

@@ -77,7 +77,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
 		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dating().medianToTell(), Starting: c.starting(),
 	}
-	if ping.Members != 0 && l.release.Supports >= namedSince {
+	if ping.Members != 0 {
 		c.dater.nameMembers(ping)
 	}
 	c.send(name, ping)

@@ -12,12 +12,8 @@ import (
 // A member need reach only its own node, so the nodes pass on what they hear of the members' clocks. Those clocks are weighed
 // in two ways. To hold ledger time back, the later of two counts. To shorten the wait after an outage, the earlier does.
 
-const (
-	// sameTimeWithin allows for the time that the members' readings take to reach a node.
-	sameTimeWithin = time.Second
-	// namedSince is the version of apply that a peer must support to decode a ping that is Named.
-	namedSince = 5
-)
+// sameTimeWithin allows for the time that the members' readings take to reach a node.
+const sameTimeWithin = time.Second
 
 // membersTraits says in a ping whose time this node passes on. It is 0 if the node has none.
 func (d *dater) membersTraits() Traits {
@@ -108,12 +104,7 @@ func (d *dater) ownClocks() (clocks map[string]entry.Time, connected int) {
 	}
 	for _, node := range d.log.Roster().Directory().Nodes {
 		l := d.peers.links[node.Name]
-		switch {
-		case l == nil || node.Role == governance.Retired:
-			continue
-		case 0 < l.release.Supports && l.release.Supports < namedSince: // Any number of members may be connected there.
-			return nil, 0
-		case k.reading.Elapsed >= l.membersUntil:
+		if l == nil || node.Role == governance.Retired || k.reading.Elapsed >= l.membersUntil {
 			continue
 		}
 		for _, member := range l.membersNamed {

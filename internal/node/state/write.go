@@ -179,6 +179,10 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if authorized && trade.Version1CouldHarm(m.tip.roster, w.Write) && m.beganUnderVersion1() && leader.Entries() != nil {
 		objection = m.checkVersion1Faults(leader.Entries(), turn, r, w)
 	}
+	if objection == nil && w.Op == trade.OpPresent && !m.genesis.Roster().Has(governance.StrictControls) {
+		objection = trade.CheckOnceRefused(&m.txn, w.Write)
+		m.txn.discard()
+	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster, ofRules *rules.Denial) error {
 		switch {
 		case ofRules != nil && objection == nil:

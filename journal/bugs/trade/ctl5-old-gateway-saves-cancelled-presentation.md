@@ -11,7 +11,7 @@ The old gateway now files the retry, and a checker decides.
 
 **A failed attempt.** My first form passed all tests of the rules and the state, and crashed every real node at the first filing. A node fetches a write's rows beforehand, and I had listed the new row for the event but not for its filing. The find's script showed it.
 
-**What remains.** A filing from before version 5 has no such row (`call-cancelled-before-version-5`). The rules cannot search as the client does: they do not know which versions the caller left out, and the search has no bound.
+**What remained.** A filing from before version 5 has no such row, which was [fixed later](call-cancelled-before-version-5.md). The rules cannot search as the client does: they do not know which versions the caller left out, and the search has no bound.
 Nor can the vote add the rows, since a write reads only rows that it can name. It takes a client of 0.4.0 for a presentation, and any client for a certification.
 
 **Test.** `TestACancelledCallStaysSoOnceItsBillHasChanged`, whose first case was an expected failure. The script and its control hold.
