@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -92,7 +93,7 @@ func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32,
 	}
 	approved := Done{Event: in.Details, File: file}
 	if approved.Event.Approval = (&trade.Approval{FiledBy: in.FiledBy, ApprovedBy: keyNumber, Version: in.Version}); file != nil {
-		if err := approved.matchFile(c.profile.SaltSecret); err != nil {
+		if err := cmp.Or(approved.matchFile(c.profile.SaltSecret), in.checkAgainstFile(file)); err != nil {
 			return nil, err
 		}
 	}

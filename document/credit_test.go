@@ -72,6 +72,7 @@ func savedForms() map[string]string {
 		"spaces":            edited(mt700, "\n", " \t\n\n  ", ":20:", ":20:\u00a0", "USD", "USD "),
 		"lower case":        strings.ToLower(mt700),
 		"its text alone":    textAlone(mt700),
+		"quoted in a reply": "> " + edited(mt700, "\n", "\n> "),
 		"in a mail":         "Subject: our credit\n\nDear all,\n" + mt700 + "Regards\n",
 		"as received":       "\x01{1:F21EBBSBRSPAXXX0001000001}{4:{177:2701051200}{451:0}}" + edited(mt700, "{2:I700", "{2:O700", "{4:", "{3:{108:A}}{4:", "-}", "-}{5:{CHK:0123456789AB}}\x03"),
 		"tight blocks":      edited(mt700, "{4:\n", "{4:", "\n-}", "-}"),

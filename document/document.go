@@ -189,7 +189,7 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	case certifies && event.Claim.State.Ended():
 		return nil, fmt.Errorf("%w: the entry certifies that bill %s was %v", ErrNotLive, event.Document, event.Claim.State)
 	case d.Parts != nil:
-		return nil, fmt.Errorf("%w: it commits to one file, and %d were given", ErrMismatch, len(d.Parts))
+		return nil, fmt.Errorf("%w, since the receipt is for one file, and %d were given", ErrNotCompared, len(d.Parts))
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
 	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:

@@ -44,7 +44,7 @@ func readSwift(content []byte) *swiftMessage {
 	}
 	var lines []string
 	for line := range strings.Lines(separateEnds.Replace(text)) {
-		if line = strings.Join(strings.FieldsFunc(line, isBlank), " "); line != "" {
+		if line = strings.Join(strings.FieldsFunc(strings.TrimLeft(line, "> "), isBlank), " "); line != "" { // A reply quotes each line.
 			lines = append(lines, line)
 		}
 	}

@@ -92,7 +92,7 @@ func TestAPresentationOfOneFileCommitsToThatFile(t *testing.T) {
 	files := filesOf("invoice", "cover")
 	write, salt := presentationOf(files[0])
 	commitment, want := files[0].Commit(make([]byte, 32), presented)
-	if must(trade.ParseEvent(write)).Commitment != commitment || !slices.Equal(salt, want) || !errors.Is(must(Together(files...)).Verify(write, salt), ErrMismatch) {
+	if must(trade.ParseEvent(write)).Commitment != commitment || !slices.Equal(salt, want) || !errors.Is(must(Together(files...)).Verify(write, salt), ErrNotCompared) {
 		t.Error("one file is treated as a list")
 	}
 }

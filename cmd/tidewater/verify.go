@@ -57,7 +57,7 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 		Args:    cobra.ExactArgs(1),
 	}
 	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
-	file := flags.String("file", "", "check that the entry commits to this `document`")
+	paths := flags.StringArray("file", nil, "check that the entry commits to this `document`; repeat the flag for more files of a presentation")
 	saltFrom := flags.String("salt-from", "", "for the receipt of 'bill certify': take the document's salt from this `file`, the receipt of its issue")
 	anchor := flags.String("anchor", "", "a checkpoint that you have pinned: an anchor or receipt `file`")
 	proof := flags.String("proof", "", "the `file` from 'tidewater consistency' that joins the receipt to the anchor")
@@ -65,16 +65,16 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 	bill := flags.String("bill", "", "demand a dossier or certification of the bill with this `id`")
 	ref := flags.String("ref", "", "demand a certification under this reference, a `nonce` that you have made up for this one check")
 	maxAge := flags.Duration("max-age", 0, "demand that the entry, or a dossier's certification, is no older than this by your clock")
-	extract := flags.String("extract", "", "write a live dossier's document to this new `file`")
+	extract := flags.String("extract", "", "write a live dossier's document to this new `file`, or a copy of a receipt that opens only what --file names")
 	cmd.MarkFlagsMutuallyExclusive("proof", "ledger")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		info, err := os.Stat(args[0])
 		switch {
 		case err != nil:
 			return wrongCall("%w", err)
-		case *saltFrom != "" && *file == "":
+		case *saltFrom != "" && len(*paths) == 0:
 			return wrongCall("--salt-from needs --file")
-		case info.IsDir() && *file+*proof+*bill != "":
+		case info.IsDir() && (len(*paths) > 0 || *proof+*bill != ""):
 			return wrongCall("--file, --proof and --bill go with one file, not a folder")
 		case *ref != "" && *bill == "":
 			return errNoBill
@@ -104,10 +104,8 @@ It exits 3 if it is true but not shown to be up to date, or if the bill is locke
 				return wrongCall("--bill: %w", err)
 			}
 		}
-		if *file != "" {
-			if v.document, err = document.ReadToCheck(*file); err != nil {
-				return unreadableIsWrongCall(err)
-			}
+		if v.document, err = readTogether(*paths, document.ReadToCheck); err != nil {
+			return err
 		}
 		if issue, err := readIfNamed(*saltFrom, receipt.Parse); err != nil {
 			return wrongCall("--salt-from: %w", err)
@@ -139,8 +137,8 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	default:
 		if r, err = receipt.Parse(content); err != nil {
 			err = fmt.Errorf("%s: %w", path, err)
-		} else if extract != "" {
-			return wrongCall("%s is a receipt, and only a dossier holds a document to --extract", path)
+		} else if extract != "" && (v.document == nil || document.FilesIn(r.Salt) < 2) {
+			return wrongCall("%s is a receipt, and only a dossier holds a document to --extract; a presentation's receipt for several files takes it with --file", path)
 		}
 	}
 	result := v.verdict(path, r, err)
@@ -152,6 +150,12 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	}
 	if !result.Valid {
 		return a.invalid(result, errors.New(result.Error))
+	}
+	if extract != "" {
+		r.Salt = v.document.OwnSalt(r.Salt)
+		if err := extractDocument(extract, r.Marshal()); err != nil {
+			return err
+		}
 	}
 	return a.print(result, result.write)
 }
@@ -256,11 +260,11 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	}
 	proved, err := v.check(r)
 	var matched *document.Document
+	salt := r.Salt
+	if v.salt != nil {
+		salt = v.salt
+	}
 	if err == nil && v.document != nil {
-		salt := r.Salt
-		if v.salt != nil {
-			salt = v.salt
-		}
 		if matched, err = v.document.Match(proved.Write, salt); errors.Is(err, document.ErrSaltInIssue) {
 			err = fmt.Errorf("%w: name that with --salt-from", err)
 		} else if errors.Is(err, document.ErrWrapped) {
@@ -273,7 +277,11 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	}
 	switch {
 	case title != nil, err == nil:
-		return v.verdictOnProved(path, proved, matched, title)
+		result := v.verdictOnProved(path, proved, matched, title)
+		if count := document.FilesIn(salt); matched != nil && count > 1 {
+			result.Files, result.FilesMatched = count, len(matched.Files())
+		}
+		return result
 	case exitStatus(err) == exitRefused:
 		return verdict{File: path, Void: errors.Is(err, receipt.ErrVoid), Error: notValid(path, err).Error()}
 	case errors.Is(err, document.ErrNotCompared):

@@ -27,6 +27,9 @@ type dossierVerdict struct {
 }
 
 func (a *app) verifyDossier(v *verification, path string, content []byte, extract string) error {
+	if v.document != nil && v.document.Parts != nil {
+		return wrongCall("--file is given twice, and a dossier has only one document")
+	}
 	if v.proof != nil || v.salt != nil {
 		return wrongCall("a dossier has its own salt and many checkpoints, so it takes neither --salt-from nor --proof")
 	}
@@ -85,7 +88,7 @@ func extractDocument(path string, content []byte) error {
 		return err
 	}
 	if old, err := files.ReadAtMost(path, document.MaxSize); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, content) {
-		return wrongCall("the dossier is true, but %s is another file, and would be lost: give --extract a new name", path)
+		return wrongCall("the evidence is true, but %s is another file, and would be lost: give --extract a new name", path)
 	}
 	return files.Replace(path, content, 0o600)
 }

@@ -47,6 +47,9 @@ type provedFacts struct {
 	InExport bool               `json:"in_export,omitempty"`
 	doubts
 
+	Files        int `json:"files,omitempty"` // to which a presentation commits, if there are several
+	FilesMatched int `json:"files_matched,omitempty"`
+
 	Unsettled bool `json:"unsettled,omitempty"` // nothing at hand shows whether a recovery has kept the entry
 
 	For   string       `json:"for,omitempty"`       // the member that has left, in whose name Member wrote
@@ -148,7 +151,9 @@ func (v verdict) write(w io.Writer) {
 		signers = append(signers, fmt.Sprintf("%s (%s)", voter.Name, voter.Owner))
 	}
 	fmt.Fprintf(w, "  position\t%d of ledger %v\n  checkpoint\tsize %d, root %v\n  signed by\t%s\n", v.Position, v.Ledger, v.Size, v.Root, strings.Join(signers, ", "))
-	if v.Checksum != nil {
+	if v.Files > 0 {
+		fmt.Fprintf(w, "  documents\t%d of the presentation's %d files given, and each matches\n", v.FilesMatched, v.Files)
+	} else if v.Checksum != nil {
 		fmt.Fprintf(w, "  document\tmatches, with checksum %v\n", v.Checksum)
 	}
 	if v.Inside {

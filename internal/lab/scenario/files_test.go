@@ -101,7 +101,12 @@ func TestAPresentationTakesSeveralFiles(t *testing.T) {
 		bank1 0 credit present bank2/L --percent 10 --ref a --file invoice --file packing --file origin --receipt all.json
 		bank1 0 credit present bank2/L --percent 10 --ref a --file origin --file invoice --file packing => Already saved
 		bank1 1 credit present bank2/L --percent 10 --ref a --file origin --file invoice => another write
-		bank2 0 verify all.json --file packing
+		bank2 0 verify all.json --file packing --extract packing.json => 1 of the presentation's 3 files
+		bank2 0 verify all.json --file packing --file origin --file invoice => 3 of the presentation's 3 files
+		bank2 1 verify all.json --file packing --file forged => file 2 is none
+		bank2 2 verify all.json --file origin --extract all.json => would be lost
+		bank2 0 verify packing.json --file packing
+		bank2 2 verify packing.json --file invoice => opens only some
 		bank2 1 verify all.json --file forged => none of the presentation's 3 files
 		bank1 0 member key add checker
 		bank1 0 member key limit 2 --approves all
