@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -74,6 +75,11 @@ func (c *Client) decodeProposal(row Row) (*governance.Proposal, error) {
 func (c *Client) Propose(ctx context.Context, ref string, motion governance.Motion) (id string, saved *Saved, err error) {
 	write, hash := governance.Propose(c.genesis.ID(), c.profile.Name, ref, motion)
 	id = governance.ProposalID(hash)
+	for _, code := range motion.Action.Code.Accept { // The rules take any name, and the nodes would wait for a vote that seems to have passed.
+		if v := strings.ToLower(code.Version); len(v) > 1 && v[0] == 'v' && '0' <= v[1] && v[1] <= '9' {
+			return id, nil, errorf(WrongCall, "malformed", "no release calls itself %.80q: give it without the v, as 'tidewater version' does", code.Version)
+		}
+	}
 	cards := slices.DeleteFunc(motion.Action.Cards(), func(card governance.Card) bool { return !card.HasProof() })
 	for _, card := range cards {
 		if err := card.CheckProof(); err != nil {

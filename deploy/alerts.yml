@@ -8,6 +8,11 @@ groups:
         for: 1m
         annotations:
           summary: The node does not answer. Its log says why it stopped.
+      - alert: TidewaterNodeMissing
+        expr: absent(up{job="tidewater"})
+        for: 1m
+        annotations:
+          summary: No node is among the targets. Its pod or its machine may be gone.
       - alert: TidewaterRestarting
         expr: changes(process_start_time_seconds{job="tidewater"}[15m]) > 2
         annotations:

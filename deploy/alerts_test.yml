@@ -5,6 +5,7 @@ tests:
   - name: a voter that dies every 15 s, and is well at every scrape
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'up{job="tidewater",instance="n1"}', values: 1x20 }
       - { series: 'process_start_time_seconds{job="tidewater",instance="n1"}', values: 0+15x20 }
     promql_expr_test:
@@ -14,6 +15,8 @@ tests:
   - name: a voter that is out of work at every other scrape
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x2000 }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'tidewater_ready{instance="n1"}', values: 1 0 1 0 1 0 1 0 1 }
       - { series: 'tidewater_peer_up{instance="n2",peer="n1"}', values: 1 0 1 0 1 0 1 0 1 }
     promql_expr_test:
@@ -25,6 +28,8 @@ tests:
   - name: a leader whose followers' syncs stall, and its gateway
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x2000 }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'tidewater_info{instance="n1",role="voter"}', values: 1x40 }
       - { series: 'tidewater_trouble{instance="n1",cause="commit-stalled",level="halted"}', values: 0 1x40 }
       - { series: 'tidewater_gateway_requests_total{instance="g",operation="putRecord",result="unknown"}', values: 0+3x40 }
@@ -42,6 +47,8 @@ tests:
   - name: a twin, and history that one voter of three holds
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x2000 }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'tidewater_trouble{instance="n1",cause="twin",level="warning"}', values: 1x40 }
       - { series: 'tidewater_has_leader{instance="n1"}', values: 1x40 }
       - { series: 'tidewater_history_copies{instance="n1"}', values: 1x40 }
@@ -55,6 +62,8 @@ tests:
   - name: history that two voters of five have on their disks, and the others in buckets
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x2000 }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'tidewater_has_leader{instance="n1"}', values: 1x40 }
       - { series: 'tidewater_history_copies{instance="n1"}', values: 3x40 }
       - { series: 'tidewater_history_disks{instance="n1"}', values: 2x40 }
@@ -67,6 +76,7 @@ tests:
   - name: one planned restart, and a retired node, wake nobody
     interval: 15s
     input_series:
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'up{job="tidewater",instance="n1"}', values: 1 0 1x40 }
       - { series: 'process_start_time_seconds{job="tidewater",instance="n1"}', values: 0 stale 20x40 }
       - { series: 'tidewater_info{instance="n1",role="voter"}', values: 1 stale 1x40 }
@@ -81,6 +91,8 @@ tests:
   - name: a full archive, a state with no inodes, and a small platform volume that is no trouble
     interval: 1m
     input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x2000 }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x2000 }
       - { series: 'tidewater_disk_free_bytes{instance="n1",part="data"}', values: 100000000000x40 }
       - { series: 'tidewater_disk_free_bytes{instance="n1",part="data/ledger/archive"}', values: 1000000000x40 }
       - { series: 'tidewater_disk_free_inodes{instance="n2",part="data/state"}', values: 10x40 }
@@ -89,3 +101,20 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TidewaterDiskFilling",alertstate="firing"})
         eval_time: 35m
         exp_samples: [{ labels: '{instance="n1"}', value: 1 }, { labels: '{instance="n2"}', value: 1 }]
+  - name: a node that leaves the targets, and a gateway whose renewal has failed before it leaves too
+    interval: 15s
+    input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x4 stale }
+      - { series: 'up{job="tidewater-gateway",instance="g"}', values: 1x24 stale }
+      - { series: 'tidewater_gateway_certificate_stuck{instance="g"}', values: 1x24 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidewaterNodeMissing"}', value: 1 }
+          - { labels: '{alertname="TidewaterGatewayCertificateStuck"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="TidewaterNodeMissing"}', value: 1 }
+          - { labels: '{alertname="TidewaterGatewayMissing"}', value: 1 }

@@ -7,6 +7,16 @@ groups:
         for: 1m
         annotations:
           summary: The gateway does not answer.
+      - alert: TidewaterGatewayMissing
+        expr: absent(up{job="tidewater-gateway"})
+        for: 1m
+        annotations:
+          summary: No gateway is among the targets. Its pod or its machine may be gone.
+      - alert: TidewaterGatewayCertificateStuck
+        expr: tidewater_gateway_certificate_stuck == 1
+        for: 5m
+        annotations:
+          summary: The gateway cannot load its certificate's files, and serves the last good pair until that expires. Its log says why.
       - alert: TidewaterGatewayRestarting
         expr: changes(process_start_time_seconds{job="tidewater-gateway"}[15m]) > 2
         annotations:

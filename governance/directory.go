@@ -93,13 +93,18 @@ func CheckAddress(address string) error {
 	return nil
 }
 
+// numericHost is an address whose host is meant as an IP address, since no top-level domain is all digits.
+var numericHost = regexp.MustCompile(`^(\[.*\]|[0-9.]+):[0-9]+$`)
+
 // CheckDialable is CheckAddress, and also refuses an address that names no one machine, such as 0.0.0.0. The ledger's
 // rules take those, so it is for the programs that get an address from a person.
 func CheckDialable(address string) error {
 	if err := CheckAddress(address); err != nil {
 		return err
 	}
-	if at, err := netip.ParseAddrPort(address); err == nil {
+	if at, err := netip.ParseAddrPort(address); err != nil && numericHost.MatchString(address) {
+		return rules.Refuse("malformed", "%s has neither a name nor a valid IP address", address)
+	} else if err == nil {
 		if ip := at.Addr().Unmap(); ip.IsUnspecified() || ip.IsMulticast() || ip == netip.AddrFrom4([4]byte{255, 255, 255, 255}) {
 			return rules.Refuse("malformed", "%s names no one machine, so others cannot dial it: give the name or IP address at which they reach the node", address)
 		}

@@ -84,14 +84,15 @@ func (t *token) drop(program *hsmwire.Program, failure error) {
 	}
 }
 
-var errWrongPIN = errors.New("the PIN is wrong, and this program will not try it again, so as not to lock the token: correct the PIN")
+// ErrWrongPIN is in the error of a key whose PIN the token has refused.
+var ErrWrongPIN = errors.New("the PIN is wrong, and this program will not try it again, so as not to lock the token: correct the PIN")
 
 func (t *token) logIn() (*hsmwire.Program, error) {
 	pin, err := t.readPIN()
 	if err != nil {
 		return nil, err
 	} else if slices.Contains(t.wrongPINs, pin) {
-		return nil, errWrongPIN
+		return nil, ErrWrongPIN
 	}
 	program, err := hsmwire.Start(programName, slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, PINVariable+"=") }))
 	if err != nil {
@@ -102,7 +103,7 @@ func (t *token) logIn() (*hsmwire.Program, error) {
 		return program, nil
 	}
 	if program.Stop(); reply.WrongPIN {
-		t.wrongPINs, err = append(t.wrongPINs, pin), errWrongPIN
+		t.wrongPINs, err = append(t.wrongPINs, pin), ErrWrongPIN
 	}
 	return nil, err
 }

@@ -28,6 +28,8 @@ type gatewayFlags struct {
 	listen, tokens, writeLog, certificate, key string
 	hosts                                      []string
 	governance, openAPI, behindProxy           bool
+
+	served *gateway.Certificate // from openListener
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -83,7 +85,12 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	if err != nil {
 		return wrongCall("%w", err)
 	}
-	listener, url, err := f.openListener()
+	if f.writeLog != "" {
+		if err := gateway.TryWriteLog(f.writeLog); err != nil {
+			return wrongCall("--write-log: %w", err)
+		}
+	}
+	listener, url, err := f.openListener(log)
 	if err != nil {
 		return wrongCall("%w", err)
 	}
@@ -96,7 +103,7 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	}
 	defer runtime.KeepAlive(gateway.TuneRuntime())
 	return gateway.New(gateway.Config{
-		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
+		Client: c, Tokens: tokens, Certificate: f.served, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
 		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout, Ephemeral: a.ephemeral, Signed: keys.Signed}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
 	}).Serve(cmd.Context(), listener)
 }

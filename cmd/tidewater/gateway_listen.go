@@ -1,22 +1,21 @@
 package main
 
 import (
-	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 
 	"tidewater.example/tidewater/internal/member/gateway"
 )
 
 // openListener lets a token cross a network in the clear only if the operator says that a proxy guards it.
-func (f *gatewayFlags) openListener() (listener net.Listener, url string, err error) {
+func (f *gatewayFlags) openListener(log *slog.Logger) (listener net.Listener, url string, err error) {
 	address, err := net.ResolveTCPAddr("tcp", f.listen)
 	if err != nil {
 		return nil, "", err
 	}
-	var config *tls.Config
 	if f.certificate != "" {
-		if config, err = gateway.TLSConfig(f.certificate, f.key); err != nil {
+		if f.served, err = gateway.LoadCertificate(f.certificate, f.key, log); err != nil {
 			return nil, "", err
 		}
 	} else if !address.IP.IsLoopback() && !f.behindProxy {
@@ -26,8 +25,8 @@ func (f *gatewayFlags) openListener() (listener net.Listener, url string, err er
 	if listener, err = net.ListenTCP("tcp", address); err != nil {
 		return nil, "", err
 	}
-	if config == nil {
+	if f.served == nil {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	return gateway.TLSListener(listener, config), "https://" + listener.Addr().String(), nil
+	return gateway.TLSListener(listener, f.served.TLSConfig()), "https://" + listener.Addr().String(), nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +15,7 @@ import (
 )
 
 func TestBehindAProxyTheGatewayServesPlainHTTPOnAnyAddress(t *testing.T) {
-	listener, url, err := (&gatewayFlags{listen: "0.0.0.0:0", behindProxy: true}).openListener()
+	listener, url, err := (&gatewayFlags{listen: "0.0.0.0:0", behindProxy: true}).openListener(slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +27,7 @@ func TestBehindAProxyTheGatewayServesPlainHTTPOnAnyAddress(t *testing.T) {
 
 func TestGatewayLeavesLoopbackOnlyWithTLS(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		if _, _, err := (&gatewayFlags{listen: address}).openListener(); err == nil || !strings.Contains(err.Error(), "--tls-cert") {
+		if _, _, err := (&gatewayFlags{listen: address}).openListener(slog.Default()); err == nil || !strings.Contains(err.Error(), "--tls-cert") {
 			t.Errorf("%s: %v", address, err)
 		}
 	}
@@ -41,7 +42,7 @@ func TestGatewayLeavesLoopbackOnlyWithTLS(t *testing.T) {
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	listener, url, err := (&gatewayFlags{listen: "127.0.0.1:0", certificate: path, key: path}).openListener()
+	listener, url, err := (&gatewayFlags{listen: "127.0.0.1:0", certificate: path, key: path}).openListener(slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

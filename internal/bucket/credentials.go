@@ -23,7 +23,7 @@ func (s Settings) providers() credentials.Provider {
 	if s.Role {
 		sources = append(sources, &credentials.IAM{})
 	}
-	return &credentials.Chain{Providers: sources}
+	return &processOr{others: &credentials.Chain{Providers: sources}}
 }
 
 // commentedValue is a line whose value a comment follows. The parser would see none after a tab, and would keep a ; that precedes a #.
@@ -39,38 +39,59 @@ func (k keysInFile) RetrieveWithCredContext(*credentials.CredContext) (credentia
 	return k.Retrieve()
 }
 
-func (keysInFile) Retrieve() (credentials.Value, error) {
-	path, profile := os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), cmp.Or(os.Getenv("AWS_PROFILE"), "default")
-	if path == "" {
+// awsFile is one of AWS's two files of profiles.
+type awsFile struct{ variable, name, sectionPrefix string }
+
+var (
+	credentialsFile = awsFile{"AWS_SHARED_CREDENTIALS_FILE", "credentials", ""}
+	settingsFile    = awsFile{"AWS_CONFIG_FILE", "config", "profile "}
+)
+
+func profileName() string { return cmp.Or(os.Getenv("AWS_PROFILE"), "default") }
+
+// profile returns the values of the profile in use. A command keeps its quotation marks, and a key does not.
+func (f awsFile) profile(keepQuotes bool) (path string, values map[string]string, err error) {
+	if path = os.Getenv(f.variable); path == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return credentials.Value{}, err
+			return "", nil, err
 		}
-		path = filepath.Join(home, ".aws", "credentials")
+		path = filepath.Join(home, ".aws", f.name)
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return credentials.Value{}, err
+		return path, nil, err
 	}
 	text = commentedValue.ReplaceAll(text, []byte("$1"))
-	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, InsensitiveKeys: true, IgnoreContinuation: true}, text)
+	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, InsensitiveKeys: true, IgnoreContinuation: true, PreserveSurroundedQuote: keepQuotes}, text)
 	if err != nil { // It would quote the line, which may hold the secret.
-		return credentials.Value{}, errors.New(path + " has a line that is neither [PROFILE] nor NAME = VALUE")
+		return path, nil, errors.New(path + " has a line that is neither [PROFILE] nor NAME = VALUE")
 	}
-	values := file.Section(profile).KeysHash()
+	section := profileName()
+	if file.HasSection(f.sectionPrefix+section) || section != "default" {
+		section = f.sectionPrefix + section
+	}
+	return path, file.Section(section).KeysHash(), nil
+}
+
+func (keysInFile) Retrieve() (credentials.Value, error) {
+	path, values, err := credentialsFile.profile(false)
+	if err != nil {
+		return credentials.Value{}, err
+	}
 	keys := credentials.Value{
 		AccessKeyID: values["aws_access_key_id"], SecretAccessKey: values["aws_secret_access_key"], SessionToken: values["aws_session_token"],
 		SignerType: credentials.SignatureV4,
 	}
 	if keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
-		return credentials.Value{}, fmt.Errorf("%s lacks aws_access_key_id or aws_secret_access_key under [%s]", path, profile)
+		return credentials.Value{}, fmt.Errorf("%s lacks aws_access_key_id or aws_secret_access_key under [%s]", path, profileName())
 	}
 	return keys, nil
 }
 
 // troubleWithNamedFile says why the file that the environment names gives no keys. The library passes over that in silence.
 func troubleWithNamedFile() (err error) {
-	if os.Getenv("AWS_SHARED_CREDENTIALS_FILE") != "" && os.Getenv("AWS_ACCESS_KEY_ID") == "" {
+	if os.Getenv("AWS_SHARED_CREDENTIALS_FILE") != "" && os.Getenv("AWS_ACCESS_KEY_ID") == "" && processInUse() == "" {
 		_, err = keysInFile{}.Retrieve()
 	}
 	return err

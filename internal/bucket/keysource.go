@@ -16,7 +16,7 @@ const (
 
 var errNoKeysYet = errors.New("its keys have not come in time: see whether the file of credentials, its credential_process or the role's service hangs")
 
-// keySource gets keys in a goroutine of its own, since the library runs a credential_process, and reads files, with no deadline.
+// keySource gets keys in a goroutine of its own, since a credential_process is run, and files are read, with no deadline.
 // The library makes one call of it at a time, under a lock for which every request waits.
 type keySource struct {
 	open func() credentials.Provider // makes a new one, since one that hangs cannot be used again

@@ -255,6 +255,10 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [Past an accepted loss, a node is ready before its bucket can serve a recovery](storage/ready-before-bucket-can-recover.md)
 - [One refused request makes two private servers one account for good](storage/rcv8-one-refusal-shares-account-for-good.md)
 - [Buckets of one account counted as three copies under three host names](storage/one-account-under-two-names.md)
+- [A bucket that is deleted before a node's first question passes for another account (open)](storage/deleted-bucket-passes-for-another-account.md)
+- [Past an accepted loss, a node is ready before its bucket can serve a recovery (open)](storage/ready-before-bucket-can-recover.md)
+- [One refused request makes two private servers one account for good (open)](storage/rcv8-one-refusal-shares-account-for-good.md)
+- [A `credential_process` of one word, or with a quoted one, gave no keys](storage/credential-process-passed-over.md)
 
 ## Disks
 
@@ -655,6 +659,7 @@ Founding, votes, the guard on votes, and members' keys.
 - [A profile whose writer key was revoked could not draft a new one](governance/ctl5-revoked-profile-cannot-prepare.md)
 - [The rotation of a revoked key gave a key that could only read, and said nothing](governance/trade4-rotation-drops-limits.md)
 - [The rotation of a revoked key that was never limited gave one that could only read](governance/dev6-rotation-drops-unlimited-keys-rights.md)
+- [Settings that could not work were accepted with no word](governance/settings-accepted-with-no-word.md)
 
 ## Audit
 
@@ -792,6 +797,10 @@ Feeds, lists, the gateway, the console and the commands.
 - [A piped feed went on though its unmarked events lay on a dropped fork](back-office/rcv7-pipe-on-dropped-fork.md)
 - [The console saved a presentation twice](back-office/console-forgets-unseen-write.md)
 - [Screens said "nothing" where they had not looked](back-office/screens-make-facts-of-silence.md)
+- [A supervised gateway tried a wrong PIN every 2 s](back-office/restarts-use-up-pin-tries.md)
+- [A gateway that could not open its log of writes was ready](back-office/ready-without-write-log.md)
+- [A renewed certificate that could not be loaded was passed over in silence](back-office/bad-renewal-is-silent.md)
+- [A node that left its owner's Prometheus targets raised no alert](back-office/vanished-node-no-alert.md)
 
 ## Lab
 

@@ -140,6 +140,8 @@ func TestWhatIsTypedOrLeftLyingIsNotMisread(t *testing.T) {
 		bank1 2 member create gs://bucket/keys --name me --class bank => is a URL
 		bank1 2 node create n9 --name n9 --owner bank1 --platform p --address 0.0.0.0:7400 => names no one machine
 		bank1 2 found install genesis.json --seed [::]:7400 => names no one machine
+		bank1 2 node create n9 --name n9 --owner bank1 --platform p --address 127.0.0.256:7400 => nor a valid IP address
+		bank1 2 propose code --add v0.6.0 => without the v
 		bank1 1 node move n1 0.0.0.0:7400 => names no one machine
 		shipper1 0 bill issue --from voyage.jsonl --holder bank1 --receipts receipts
 		bank1 0 verify receipts => 1 of 1 receipts are valid

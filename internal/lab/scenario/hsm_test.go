@@ -133,3 +133,22 @@ func TestAGatewayLosesNothingWhileItsTokenIsPulled(t *testing.T) {
 	d.shell("bank1", "grep "+softhsm.PIN+" gateway.log", 1)
 	d.shell("bank1", "cat gateway.log", 0, "a key cannot sign", "HSM token", "the key signs again")
 }
+
+// A gateway that exited would be started again, and each start would try the wrong PIN.
+func TestAGatewayWithAWrongPINWaitsForTheRightOne(t *testing.T) {
+	t.Parallel()
+	d, token := newDeskWithHSM(t)
+	d.script(`bank1 0 member key add server --hsm "$HSM"`)
+	token.SetPINFile("wrong")
+	gateway := d.command("bank1", "exec tidewater gateway --as server --listen 127.0.0.1:0 --json")
+	output, log := bufio.NewReader(must(gateway.StdoutPipe())), bufio.NewReader(must(gateway.StderrPipe()))
+	if err := gateway.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = gateway.Wait() })
+	complaint := must(log.ReadString('\n'))
+	token.SetPINFile(softhsm.PIN)
+	if started, _ := output.ReadString('\n'); !strings.Contains(complaint, "the PIN is wrong") || !strings.Contains(started, `"url"`) {
+		t.Errorf("it said %q, and then %q", complaint, started)
+	}
+}

@@ -60,6 +60,8 @@ type Config struct {
 	WriteLog string
 	// SignerOptions are for the clients of the named tokens that have profiles of their own.
 	SignerOptions client.Options
+	// Certificate, if it serves HTTPS, is watched for a renewal that fails.
+	Certificate *Certificate
 	// Hosts are the names by which callers may reach it, besides localhost and IP addresses.
 	Hosts []string
 	// Patience is how long a large page waits for its turn to be gathered.
@@ -100,7 +102,7 @@ func allRoutes() []*route {
 // New returns a gateway. The caller closes the client once Serve has returned.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		Config: config, routes: map[string]*route{}, meter: newMeter(), tokenWatch: watchTokens(config.Named), logFile: newLogFile(config.WriteLog),
+		Config: config, routes: map[string]*route{}, meter: newMeter(config.Certificate), tokenWatch: watchTokens(config.Named), logFile: newLogFile(config.WriteLog),
 		calls: semaphore.NewWeighted(maxCalls), fileBodies: semaphore.NewWeighted(maxFileBodies), probes: semaphore.NewWeighted(maxProbes),
 		bodies: semaphore.NewWeighted(maxBodies), gathering: semaphore.NewWeighted(maxGathering),
 		lanes: map[lane]*semaphore.Weighted{

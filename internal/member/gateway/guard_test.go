@@ -208,7 +208,7 @@ func TestGatewaysThatStartTogetherShareTheirTokens(t *testing.T) {
 }
 
 func TestActivitySumsUpEachSecondAndForgets(t *testing.T) {
-	m, write := newMeter(), &route{scope: writeScope}
+	m, write := newMeter(nil), &route{scope: writeScope}
 	now := time.Now()
 	for i := range 100 {
 		m.count(write, "ok", now.Add(-time.Duration(i)*time.Second))

@@ -20,6 +20,7 @@ type logFile struct {
 	path   string
 	door   *door.Door[logWork]
 	failed atomic.Bool // the last visit did
+	tried  atomic.Bool // some visit has had lines
 
 	// Only visits use these.
 	file   *os.File
@@ -54,6 +55,7 @@ func (l *logFile) visit(w logWork) (err error) {
 	if len(w.lines) > 0 {
 		err = l.store(w.lines)
 		l.failed.Store(err != nil)
+		l.tried.Store(true)
 	}
 	if err != nil || w.close {
 		l.letGo()
@@ -62,10 +64,10 @@ func (l *logFile) visit(w logWork) (err error) {
 }
 
 func (l *logFile) letGo() {
-	if l.file != nil {
+	if l.file != nil && l.file != standardStreams[l.path] {
 		_ = l.file.Close() // All that counts is synced.
-		l.file = nil
 	}
+	l.file = nil
 }
 
 func (l *logFile) store(lines []byte) error {
@@ -82,6 +84,19 @@ func (l *logFile) store(lines []byte) error {
 	return l.file.Sync()
 }
 
+// standardStreams cannot be opened by their names if they are sockets, as they are under systemd.
+var standardStreams = map[string]*os.File{"/dev/stdout": os.Stdout, "/dev/stderr": os.Stderr}
+
+// TryWriteLog finds out whether a log of writes can be opened, and makes it if it is missing.
+func TryWriteLog(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		return nil // Its reader may come later, and would take our closing for the end.
+	}
+	l := &logFile{path: path}
+	defer l.letGo()
+	return l.open()
+}
+
 // open opens the file that has the log's name now, so that no line goes into one that was rotated or removed.
 func (l *logFile) open() (err error) {
 	if named, err := os.Stat(l.path); err == nil && l.file != nil && os.SameFile(named, l.opened) {
@@ -89,7 +104,9 @@ func (l *logFile) open() (err error) {
 	}
 	l.letGo()
 	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
-		return err
+		if l.file = standardStreams[l.path]; l.file == nil {
+			return err
+		}
 	}
 	if l.opened, err = l.file.Stat(); err != nil || !l.opened.Mode().IsRegular() || l.opened.Size() > 0 {
 		return err

@@ -41,9 +41,12 @@ type meter struct {
 	waits   *hdrhistogram.Histogram // of the current second, in microseconds
 }
 
-func newMeter() *meter {
+func newMeter(certificate *Certificate) *meter {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_gateway_certificate_stuck", Help: "1 while the certificate's files cannot be loaded, so that an older pair stays in use.",
+	}, certificate.stuck)
 	return &meter{
 		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		requests: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{

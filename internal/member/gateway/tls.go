@@ -1,33 +1,80 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/tls"
+	"log/slog"
 	"sync"
 	"time"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
-// renewalCheck is how long a certificate is used before its files are read again.
-const renewalCheck = time.Second
+const (
+	// renewalCheck is how long a certificate is used before its files are read again.
+	renewalCheck = time.Second
+	maxPEMFile   = 1 << 20
+)
 
-// TLSConfig serves the certificate in two PEM files, and takes up a renewed one without a restart.
-func TLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
-	first, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-	if err != nil {
+// Certificate is the certificate in two PEM files. It takes up a renewed one without a restart.
+type Certificate struct {
+	certificateFile, keyFile string
+	log                      *slog.Logger
+
+	mu       sync.Mutex
+	current  *tls.Certificate
+	read     time.Time
+	failures int // of the last reads, in a row
+}
+
+// LoadCertificate reads a certificate and its key.
+func LoadCertificate(certificateFile, keyFile string, log *slog.Logger) (c *Certificate, err error) {
+	c = &Certificate{certificateFile: certificateFile, keyFile: keyFile, log: log, read: time.Now()}
+	if c.current, err = c.load(); err != nil {
 		return nil, err
 	}
-	var mu sync.Mutex
-	current, read := &first, time.Now()
-	get := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(read) > renewalCheck {
-			// The two files are replaced one after the other, so a pair that does not load leaves the last in use.
-			if renewed, err := tls.LoadX509KeyPair(certificateFile, keyFile); err == nil {
-				current = &renewed
-			}
-			read = time.Now()
-		}
-		return current, nil
+	return c, nil
+}
+
+func (c *Certificate) load() (*tls.Certificate, error) {
+	chain, noChain := files.ReadAtMost(c.certificateFile, maxPEMFile)
+	key, noKey := files.ReadAtMost(c.keyFile, maxPEMFile)
+	if err := cmp.Or(noChain, noKey); err != nil {
+		return nil, err
 	}
-	return &tls.Config{GetCertificate: get, NextProtos: []string{"h2", "http/1.1"}}, nil
+	pair, err := tls.X509KeyPair(chain, key)
+	return &pair, err
+}
+
+// latest returns the last pair that loaded, and whether the files fail for good. They are replaced one after the other, so one failure means nothing.
+func (c *Certificate) latest() (_ *tls.Certificate, stuck bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.read) > renewalCheck {
+		if renewed, err := c.load(); err == nil {
+			c.current, c.failures = renewed, 0
+		} else if c.failures++; c.failures == 2 {
+			c.log.Error("the certificate's files cannot be loaded, so the last good pair stays in use: mend them before it expires", "expires", c.current.Leaf.NotAfter, "error", err)
+		}
+		c.read = time.Now()
+	}
+	return c.current, c.failures > 1
+}
+
+// TLSConfig returns settings that serve the certificate.
+func (c *Certificate) TLSConfig() *tls.Config {
+	return &tls.Config{NextProtos: []string{"h2", "http/1.1"}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		pair, _ := c.latest()
+		return pair, nil
+	}}
+}
+
+// stuck is the value of a gauge. A gateway with no certificate has 0.
+func (c *Certificate) stuck() float64 {
+	if c != nil {
+		if _, stuck := c.latest(); stuck {
+			return 1
+		}
+	}
+	return 0
 }

@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,14 +30,22 @@ func TestARenewedCertificateIsServed(t *testing.T) {
 		return der
 	}
 	renew()
-	config, err := TLSConfig(certificateFile, keyFile)
+	var logged bytes.Buffer
+	certificate, err := LoadCertificate(certificateFile, keyFile, slog.New(slog.NewTextHandler(&logged, nil)))
 	check(t, err)
-	second := renew()
-	for _, when := range []string{"after a renewal", "with half of the next"} {
+	config, second := certificate.TLSConfig(), renew()
+	for i, when := range []string{"after a renewal", "with half of the next", "when the other half does not come"} {
 		time.Sleep(renewalCheck + time.Millisecond)
 		if got, err := config.GetCertificate(nil); err != nil || !bytes.Equal(got.Certificate[0], second) {
 			t.Errorf("%s, another certificate is served: %v", when, err)
 		}
+		if stuck := certificate.stuck() == 1; stuck != (i == 2) || stuck != (logged.Len() > 0) {
+			t.Errorf("%s, the gauge is %v, and the log has %q", when, stuck, logged.String())
+		}
 		check(t, os.WriteFile(keyFile, nil, 0o600))
+	}
+	check(t, os.Truncate(certificateFile, 6<<30))
+	if _, err := LoadCertificate(certificateFile, keyFile, nil); err == nil || !strings.Contains(err.Error(), "larger than the limit") {
+		t.Errorf("a huge file gives %v", err)
 	}
 }

@@ -50,11 +50,12 @@ func (c *call) log(result string) error {
 
 func (l *logLine) text() []byte { return append(mustEncode(json.Marshal(l)), '\n') }
 
-// canLog tells whether writes get their lines. After a failure only another line can show that, and a load balancer
-// sends no write to a gateway that is not ready.
+// canLog tells whether writes get their lines. At the start, and after a failure, only a line can show that, and a load
+// balancer sends no write to a gateway that is not ready.
 func (g *Gateway) canLog() bool {
 	probe := logLine{Time: time.Now().UTC(), Operation: "probe"}
-	return !g.logFile.isFailing() || g.logFile.append(probe.text()) == nil
+	inDoubt := g.logFile.isFailing() || !g.logFile.tried.Load() && g.tokenWatch.areInUse(probe.Time)
+	return !inDoubt || g.logFile.append(probe.text()) == nil
 }
 
 // describe gives the call's line what was asked for.

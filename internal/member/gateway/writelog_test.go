@@ -49,6 +49,10 @@ func (w *world) notReadyWithoutItsLog(t *testing.T) {
 		return response.StatusCode
 	}
 	check(t, os.Mkdir(g.WriteLog, 0o700))
+	g.tokenWatch.inUse.Store(true) // as when it starts with a named token
+	if readiness() == http.StatusOK || TryWriteLog(g.WriteLog) == nil {
+		t.Error("a log that cannot be opened goes unnoticed until the first write")
+	}
 	g.exchange(t, "/v1/records/put", at("no log", 0, object{"value": ""}), alice...).is(t, 503, "not now", "write-log", "nothing was sent")
 	if readiness() == http.StatusOK {
 		t.Error("a gateway that can send no write is ready")

@@ -219,6 +219,15 @@ func (s Settings) PlatformDir(dir string) string {
 	return filepath.Join(dir, s.Platform)
 }
 
+const maxThreads = 1024
+
+func (s Settings) sharesPort() bool {
+	host, port, _ := net.SplitHostPort(s.Listen)
+	other, otherPort, _ := net.SplitHostPort(s.Metrics)
+	isEvery := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	return port == otherPort && port != "" && port != "0" && (host == other || isEvery(host) || isEvery(other))
+}
+
 // Check says what is wrong with the settings, if anything.
 func (s Settings) Check() error {
 	switch {
@@ -226,6 +235,10 @@ func (s Settings) Check() error {
 		return errors.New("a node needs an address to listen on, and its platform's folder")
 	case s.CacheBytes < 0 || s.Threads < 0:
 		return errors.New("cache_bytes and threads cannot be negative")
+	case s.Threads > maxThreads:
+		return fmt.Errorf("threads is %d, and may be %d at most: leave it out to use every core", s.Threads, maxThreads)
+	case s.sharesPort():
+		return fmt.Errorf("the metrics at %s would take the port of the node's own address %s: give them another", s.Metrics, s.Listen)
 	}
 	for _, address := range []string{s.Listen, s.Metrics} {
 		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {

@@ -52,3 +52,19 @@ func TestAMisspeltSettingIsNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestSettingsThatCannotWorkAreNamed(t *testing.T) {
+	for _, c := range []struct {
+		listen, metrics string
+		threads         int
+		cause           string
+	}{
+		{":7400", "127.0.0.1:7400", 0, "port"}, {"10.0.0.1:7400", "[::]:7400", 0, "port"}, {"10.0.0.1:7400", "10.0.0.1:7400", 0, "port"},
+		{":7400", "", 100000, "threads"}, {"10.0.0.1:7400", "127.0.0.1:7400", 64, ""}, {":0", ":0", 0, ""},
+	} {
+		err := nodedir.Settings{Name: "n1", Owner: "bank1", Platform: "p", Listen: c.listen, Metrics: c.metrics, Threads: c.threads}.Check()
+		if (err == nil) != (c.cause == "") || err != nil && !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
