@@ -91,7 +91,7 @@ from before the gap, which may have changed in it. It exits with 0 if --lost nam
 			fmt.Fprintf(w, "  root\t%v\n  up to\t%v\n  writes\t%d, under %d signatures\n  root entries\t%d\n  changes of node set\t%d\n",
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
 			if report.Since != nil {
-				fmt.Fprintf(w, "  since\t%v, which is position %d\n", options.Since, report.Since.Position)
+				fmt.Fprintf(w, "  since\t%v, from position %d\n", options.Since, report.Since.Position)
 			}
 			if report.ResumedAt > 0 {
 				fmt.Fprintf(w, "  resumed\tat %d; earlier audits checked the entries before that\n", report.ResumedAt)

@@ -67,7 +67,7 @@ func TestAnAuditOfAPeriodBeginsBeforeTheWritesOfAHold(t *testing.T) {
 	p.certify()
 	p.waypoints[32] = p.newest
 	p.writePacks(dir, 0, 64)
-	if report, err := p.auditPacks(t, dir, Options{Since: later}); err != nil || report.Since.Snapshot != before {
+	if report, err := p.auditPacks(t, dir, Options{Since: later, SnapshotProgress: quietly}); err != nil || report.Since.Snapshot != before {
 		t.Errorf("the audit should begin at %d, and reports %+v (%v)", before, report, err)
 	}
 }
