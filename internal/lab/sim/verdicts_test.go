@@ -371,3 +371,25 @@ func TestASignerAndAllVotersAreFastTogether(t *testing.T) {
 		})
 	})
 }
+
+// The leader hears n3's clock, and gets no reading from it. So the readings say other than the leader knows.
+func TestAVoterThatCannotHearHoldsUpNoClockEntry(t *testing.T) {
+	for name, skews := range map[string][]time.Duration{"they are slower": {gap, -year, gap}, "they are faster": {0, gap, 0, gap}} {
+		t.Run(name, func(t *testing.T) {
+			story(t, len(skews), func(s *stage) {
+				s.gateways = guests(2, 0)
+				s.block(sentTo(3), kind(consensus.KindAskReading))
+				s.setClocks(4*time.Minute + 30*time.Second) // so that a clock entry is due
+				for i, skew := range skews {
+					s.machine(i + 1).skew += skew
+					s.restart(i + 1)
+				}
+				s.elect(1)
+				for range 3 {
+					s.runFor(2 * time.Second)
+					s.expect(s.writesWithin(promisedWait) && s.ledgerLead() < 5*time.Minute, "a write commits, and ledger time is %v ahead", s.ledgerLead())
+				}
+			})
+		})
+	}
+}

@@ -25,7 +25,7 @@ func (c *Core) keepTime() {
 		return
 	}
 	if g.readings != nil && c.appendClocks() {
-		g.readings, g.askAt = nil, c.clock.now+c.timing.Heartbeat
+		g.readings = nil
 		return
 	}
 	if !c.clock.due(g.askAt) {
@@ -49,7 +49,7 @@ func (l *link) readsClocks() bool { return governance.VotersClocks.In(l.release.
 // the clocks, and it then waits a little for more.
 func (c *Core) appendClocks() bool {
 	g, t, last := &c.leading.gathering, &c.keeper, c.log.Clocks()
-	e := entry.Clocks{Held: t.hold}
+	var e entry.Clocks
 	g.readings[c.name] = entry.Reading{Node: c.name, Size: c.log.Size(), Clock: c.clock.reading.Wall}
 	usable := func(name string) (entry.Time, bool) {
 		r, has := g.readings[name]
@@ -60,6 +60,8 @@ func (c *Core) appendClocks() bool {
 	if !enough || !asKnown && !c.clock.due(g.beganAt+c.timing.ElectionTimeout/2+c.reach) {
 		return false
 	}
+	// These readings put a floor under the dates. If that is past the time which this node has judged, it must not move ledger time.
+	e.Held = t.hold || between(c.clock.timeOf(t.low), low) > sameClockWithin
 	g.readings[c.name] = c.readClock()
 	for name := range voters(c.log.Roster()) {
 		if _, ok := usable(name); ok {
@@ -70,8 +72,11 @@ func (c *Core) appendClocks() bool {
 	if c.appendOwn(e.Entry()); e.Held != last.Held {
 		c.eventf("ledger time is %v, and the voters' clocks say %v; held back: %v", c.log.Time(), low, e.Held)
 	}
-	if t.wanted = 0; !e.Held {
-		c.clock.pace = max(min(c.clock.pace, t.high), t.low)
+	if g.askAt, t.differsUntil = c.clock.now+c.timing.Heartbeat, 0; !asKnown {
+		g.askAt, t.differsUntil = c.clock.now+c.timing.Ping, c.clock.now+3*c.timing.Ping
+	}
+	if t.wanted, c.clock.pace = 0, min(c.clock.pace, t.high); !e.Held {
+		c.clock.pace = t.usual()
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -94,6 +95,7 @@ type timekeeper struct {
 	low, high                    entry.Time    // the voters' clocks, as in a clock entry, when it last knew a majority's
 	informedSince, informedUntil time.Duration // the present stretch in which it has known those
 	jumpedAt                     time.Duration // since when low has been far past the pace of ledger time
+	differsUntil                 time.Duration // until then, the last clock entry stands although it says other than low and high
 	hold                         bool          // the next clock entry should hold ledger time back
 	wanted                       entry.Time    // no offset: the ledger time that deadlines have called for during a hold
 }
@@ -132,9 +134,13 @@ func (t *timekeeper) shouldHold() bool {
 	return k.since(t.jumpedAt) < t.timing.JumpWait || between(min(latest, unopposed), t.low) > clockSlack
 }
 
-// estimate keeps the pace of ledger time as far as the voters' clocks allow, since one wrong clock can be low or high.
+// usual keeps the pace of ledger time as far as the voters' clocks allow, since one wrong clock can be low or high.
+func (t *timekeeper) usual() entry.Time {
+	return max(t.low, min(t.clock.pace, cmp.Or(t.high, t.clock.pace)))
+}
+
 func (t *timekeeper) estimate() entry.Time {
-	return max(t.log.Time(), t.clock.timeOf(max(t.low, t.clock.pace)))
+	return max(t.log.Time(), t.clock.timeOf(t.usual()))
 }
 
 func (t *timekeeper) date() entry.Time {
@@ -154,11 +160,13 @@ func (t *timekeeper) rootDate(bool) entry.Time {
 // isStale is never so, since each clock entry brings a root entry.
 func (t *timekeeper) isStale(entry.Time) bool { return false }
 
-// holdsWrites is so for a round trip after an outage, or after half of the clocks have been set.
+// holdsWrites is so for a round trip after an outage, or after half of the clocks have been set. A voter that is heard
+// and cannot hear signs no reading, so a clock entry that differs from this node's view must do.
 func (t *timekeeper) holdsWrites() bool {
 	c, now := t.log.Clocks(), t.estimate()
 	earliest, latest := c.Dates(t.log.Time())
-	return !t.informed() || t.hold && !c.Held || between(now, earliest) > longestStepOfWall || t.clock.timeOf(t.low) > latest
+	outOfRange := between(now, earliest) > longestStepOfWall || t.clock.timeOf(t.low) > latest
+	return !t.informed() || t.hold && !c.Held || outOfRange && t.clock.now >= t.differsUntil
 }
 
 // owesClocks tells whether the last clock entry is outdated.
@@ -253,8 +261,7 @@ func (t *timekeeper) clockHealth(bool) (h ClockHealth) {
 	if !t.informed() {
 		return h
 	}
-	own, usual := t.clock.offsetOf(t.clock.reading.Wall), max(t.low, min(t.clock.pace, t.high))
-	if off := between(usual, own); off.Abs() > governance.ClockGrace {
+	if off := between(t.clock.timeOf(t.usual()), t.clock.reading.Wall); off.Abs() > governance.ClockGrace {
 		h.Off = off
 	}
 	if held := between(t.clock.pace, t.low); t.hold && t.log.Clocks().Held && held > sameClockWithin {
