@@ -20,7 +20,7 @@ func Ageless(t testing.TB, code string) string {
 // AgelessFlag returns the flag with which go build makes such a program of the source in root. It leaves two files in dir.
 func AgelessFlag(root, dir string) (string, error) {
 	const wait = "leapWaitForAMonth = "
-	path := filepath.Join(root, "internal/node/consensus/dating.go")
+	path := filepath.Join(root, "internal/node/consensus/dating_version5.go")
 	source, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
