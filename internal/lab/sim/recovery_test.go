@@ -242,7 +242,9 @@ func (w *world) sawOrder(order *record, plan *recovery.Plan, survivors set) {
 // loseMajority destroys a majority of the voters, often in the middle of a transition, and has the members recover. The
 // faults go on among the new voters, which may be changed by a vote or lost in their turn.
 func (w *world) loseMajority() {
+	w.withholdHistory = w.chance(0.5) // so that the survivors may have holes
 	w.runUntil(w.upTo(w.weather.length), func() bool { return w.top.next != 0 && w.chance(0.2) })
+	w.withholdHistory = false
 	survivors := w.all
 	for survivors&w.top.current != 0 && !w.top.current.majorityIn(^survivors) {
 		survivors &^= setOf(w.pick(survivors))
