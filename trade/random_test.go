@@ -138,6 +138,9 @@ func (r *run) draw() (string, entry.Write) {
 	if !r.onlyVersion1 {
 		who = r.addVersion2(who, &e)
 	}
+	if e.Op == trade.OpReimburse { // Only from version 6 does its write hold them.
+		e.Bills = nil
+	}
 	return who, e.Write()
 }
 
