@@ -144,3 +144,20 @@ func (in *Instruction) outdated() *Error {
 	e.Reason = "this call was filed before a bill changed, so it cannot be approved; to ask again, use a new reference: " + in.Summary()
 	return e
 }
+
+// checkEarlierForwardings is checkEarlierPresentations for a reimbursement or a keep, whose bills move at most twice.
+func (s actionSaver) checkEarlierForwardings(ctx context.Context, e trade.Event, d *trade.Drawing) error {
+	keys := [][]byte{s.filedKey(e)}
+	if e.Bills = nil; e.WithoutBills {
+		return nil
+	}
+	keys = append(keys, s.filedKey(e))
+	e.Bills = slices.Clone(d.Bills)
+	for range 2 {
+		for i := range e.Bills {
+			e.Bills[i].Version++
+		}
+		keys = append(keys, s.filedKey(e))
+	}
+	return s.checkEarlierFilings(ctx, keys)
+}

@@ -36,6 +36,9 @@ func (s actionSaver) fillBillsOf(ctx context.Context, e *trade.Event, d *trade.D
 	case trade.OpKeep:
 		e.Bills, mayBeSaved = d.ForwardedBills(), d.KeptBy == s.actor(e)
 	}
+	if !isNew && !mayBeSaved && d.KeepAfter != 0 && (e.Op == trade.OpReimburse || e.Op == trade.OpKeep) {
+		return s.checkEarlierForwardings(ctx, *e, d)
+	}
 	if isNew || !mayBeSaved || len(d.Bills) == 0 {
 		return s.fitVersion(ctx, e)
 	}

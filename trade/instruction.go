@@ -57,20 +57,22 @@ func AppendFiledKey(b []byte, member string, w *entry.Write) []byte {
 	return appendInstructionID(append(b, byte(KindInstruction)), member, w.Append(scratch[:0]))
 }
 
-// CallKey returns the key of the row that has the position at which a presentation, a certification or a reimbursement with bills was last filed.
-// A client takes the bills' versions, or the claim, from the state, so the key leaves those out. It is nil unless w is such an event, or files one.
+// CallKey returns the key of the row that has the position at which a presentation, a certification, a reimbursement or a keep was last filed.
+// The key leaves out what a client takes from the state: the bills or their versions, or the claim. It is nil unless w is such an event, or files one.
 func CallKey(member string, w *entry.Write) []byte {
-	if w.Op != OpPresent && w.Op != OpCertify && w.Op != OpReimburse && w.Op != OpFileInstruction {
+	if ops[w.Op].traits&filledFromBills == 0 && w.Op != OpFileInstruction {
 		return nil
 	}
 	e, err := ParseEvent(*w)
 	if err == nil && e.Op == OpFileInstruction {
 		e, err = parseFiled(e.Filed)
 	}
-	if err != nil || e.Op != OpPresent && e.Op != OpCertify && (e.Op != OpReimburse || len(e.Bills) == 0) {
+	if err != nil || ops[e.Op].traits&filledFromBills == 0 {
 		return nil
 	}
-	e.Claim = Claim{}
+	if e.Claim = (Claim{}); e.Op != OpPresent {
+		e.Bills = nil
+	}
 	for i := range e.Bills {
 		e.Bills[i].Version = 0
 	}

@@ -85,7 +85,7 @@ func table() map[entry.Op]definition {
 		},
 		OpCertify: {
 			kind: KindBill, name: "certify", since: from(governance.StrictTrade), rule: onBill((*step).certify), approval: ownName, parties: thoseNamed,
-			fields: hasClaim, traits: onRef | changesNothing,
+			fields: hasClaim, traits: onRef | changesNothing | filledFromBills,
 			description: "certify that {claim}",
 			help:        "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued", operation: "certifyBill", input: OwnInput,
 		},
@@ -185,7 +185,7 @@ func table() map[entry.Op]definition {
 
 		OpPresent: {
 			kind: KindCredit, name: "present", since: everyVersion, rule: onDrawing((*step).present, (*step).lock), approval: asTransferIfBills, parties: ofCredit | ofBill,
-			fields: mayHaveCommitment | hasDrawing | hasShare | hasBills, traits: onRef | finishes,
+			fields: mayHaveCommitment | hasDrawing | hasShare | hasBills, traits: onRef | finishes | filledFromBills,
 			description: "present {subject} for {share}{bills}",
 			help:        "Draw on a credit, which locks the bills that you present", operation: "presentDrawing", input: OwnInput,
 		},
@@ -215,13 +215,13 @@ func table() map[entry.Op]definition {
 		},
 		OpReimburse: {
 			kind: KindCredit, name: "reimburse", since: from(governance.StrictTrade), rule: onDrawing((*step).reimburse, (*step).forward), approval: ownName, parties: ofCredit | ofBill,
-			fields: hasDrawing | mayAddBills, traits: onRef | afterLeaving | byBank | followsHonour,
+			fields: hasDrawing | mayAddBills, traits: onRef | afterLeaving | byBank | followsHonour | filledFromBills,
 			description: "reimburse {subject}{bills}",
 			help:        "Record that you repay the bank that honoured a drawing, and become the holder of its bills", operation: "reimburseDrawing", input: OwnInput,
 		},
 		OpKeep: {
 			kind: KindCredit, name: "keep", since: from(governance.Reimbursement), rule: onDrawing((*step).keep, (*step).unlock), approval: ownName, parties: ofCredit | ofBill,
-			fields: hasDrawing | hasBills, traits: onRef | afterLeaving | byBank | followsHonour,
+			fields: hasDrawing | hasBills, traits: onRef | afterLeaving | byBank | followsHonour | filledFromBills,
 			description: "keep and unlock the bills of {subject}{bills}",
 			help:        "Unlock the bills that you have paid for, once the issuer has disputed or been silent for 14 days", operation: "keepBills", input: NoInput,
 		},

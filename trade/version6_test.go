@@ -357,4 +357,6 @@ func TestDualControlCoversTheNewEvents(t *testing.T) {
 
 func TestAFiledReimbursementNeedsApprovalAfterItsBillsHaveMoved(t *testing.T) {
 	honouredBill(t, nobody).play(t, line{saved, "bank1", filed(reimburse(3), 0)}, line{saved, "bank3", reimburse(3)}, line{"not now needs-approval", "bank1", reimburse(4)})
+	honouredBill(t, nobody).play(t, line{saved, "bank3", trade.FileInstruction("bank3", 0, reimburse(3))}, line{saved, "bank1", reimburse(3)},
+		line{"not now needs-approval", "bank3", trade.Reimburse(creditID, "r", "1")})
 }

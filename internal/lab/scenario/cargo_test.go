@@ -170,3 +170,21 @@ func TestTheSameCallsWorkOnBothSidesOfTheVoteForVersion6(t *testing.T) {
 		auditor1 0 export --out ledger
 		auditor1 0 audit ledger`)
 }
+
+func TestACancelledReimbursementStaysCancelledThoughItsBillsMove(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.script(`
+		bank1 0 credit issue --file samples/cover.txt --number C --beneficiary bank3 --nominated bank4 --confirming bank2 --expiry 2037-03-31
+		bank2 0 credit confirm bank1/C
+		shipper1 0 bill issue --file samples/cover.txt --number B --holder bank3 --blank
+		bank3 0 credit present bank1/C --bill shipper1/B --percent 50
+		bank4 0 credit honour bank1/C
+		bank2 0 member controls --needs-approval credit.reimburse
+		bank2 3 credit reimburse bank1/C --ref pay => filed
+		bank2 0 instruction cancel $(tidewater instruction list | grep -o 'bank2/[A-Z0-9]*' | head -1)
+		bank1 0 credit reimburse bank1/C
+		bank2 0 member controls --needs-approval none
+		bank2 3 credit reimburse bank1/C --ref pay => use a new reference
+		bank2 0 credit reimburse bank1/C --ref again`)
+}
