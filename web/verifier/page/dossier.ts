@@ -28,7 +28,7 @@ export function dossierSections(finding: Finding): HTMLElement[] {
 
 function historyRow({ entry, holder, position }: Finding["history"][number]): Row {
   const details = [
-    `${entry.event} by ${entry.member}${entry.inNameOf ? ` in the name of ${entry.inNameOf}` : ""}`,
+    `${entry.event}${entry.issued ? ` of ${entry.document}` : ""} by ${entry.member}${entry.inNameOf ? ` in the name of ${entry.inNameOf}` : ""}`,
     ...entry.facts.filter(({ name }) => name !== "holder").map(({ name, value }) => `${name} ${value}`),
     ...(entry.approval ? [approvalRow(entry.approval).join(": ")] : []),
     `position ${position}`,

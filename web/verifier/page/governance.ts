@@ -21,6 +21,7 @@ const headings: Record<string, string> = {
   "action nodes retire": "retire the node",
   "action nodes unprotected": "give up the protection against a member that lies",
   "action lost": "accept the loss of entries",
+  "action reset time": "set the ledger's time back to the voters' clocks",
   note: "the proposer's note, which no rule reads",
   proposal: "the proposal's hash",
   yes: "in favour",

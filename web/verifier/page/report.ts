@@ -1,7 +1,7 @@
 // Puts a verdict into words.
 
 import { hex } from "@scure/base";
-import { timeText } from "../src/fresh.js";
+import { dateSlack, timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
 import { element } from "./element.js";
 import { governanceRows } from "./governance.js";
@@ -83,7 +83,7 @@ function entryRows(entry: Entry): Row[] {
         ...(entry.inNameOf ? [["in the name of", `${entry.inNameOf}, whose successor it is`] satisfies Row] : []),
         ...(entry.approval ? [approvalRow(entry.approval)] : []),
         ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
-        ledgerTime(entry.time),
+        ["date", timeText(entry.time)],
         ...(entry.clock ? [["signer's clock", timeText(entry.clock)] satisfies Row] : []),
         ...entry.facts.flatMap(({ name, value }): Row[] =>
           name === "content" ? governanceRows(value) : [[name, value]],
@@ -106,6 +106,8 @@ function entryRows(entry: Entry): Row[] {
       return [["event", "of a kind that this page does not know"]];
     case "election":
       return [["event", "the election of a leader"]];
+    case "clock":
+      return [["event", "the signed clocks of a majority of the voters, which bound the dates that follow"]];
     case "enlistments":
       return [["event", "the word of new nodes that they are ready to be voters"]];
     case "recovery order":
@@ -123,10 +125,19 @@ export function approvalRow({ filedBy, approvedBy }: { filedBy: number; approved
 const ledgerTime = (milliseconds: number): Row => ["ledger time", timeText(milliseconds)];
 
 /** What the document, the anchor and the recovery order add to a receipt. */
-export function evidenceRows({ documentMatched, insideRequest, anchor, keptByOrder }: Proved): Row[] {
+export function evidenceRows({
+  documentMatched,
+  insideRequest,
+  matchedBill,
+  matchedAmong = 1,
+  anchor,
+  keptByOrder,
+}: Proved): Row[] {
   const rows: Row[] = [];
   const matched = insideRequest ? "the transport document inside your file" : "your file";
-  if (documentMatched) rows.push(["document", `${matched} is the one that this entry recorded`]);
+  const which =
+    matchedAmong > 1 ? `one of the ${matchedAmong} files` : matchedBill ? `the one of bill ${matchedBill}` : "the one";
+  if (documentMatched) rows.push(["document", `${matched} is ${which} that this entry recorded`]);
   if (keptByOrder) rows.push(["recovery order", "has kept this entry, though not the checkpoint below"]);
   if (anchor?.joined) rows.push(["anchor", `on one history with your anchor of ${anchor.size} entries`]);
   else if (anchor) rows.push(["anchor", "signed by your anchor's node set, or by a later one"]);
@@ -138,7 +149,7 @@ function limits(proved: Proved): string[] {
   const limits = [
     "What has happened since, such as who holds a bill today, or whether it is void. Ask a member to look that up.",
   ];
-  if (entry.kind === "write" && entry.commitment) {
+  if (entry.kind === "write" && (entry.commitment || entry.issued)) {
     if (documentMatched) limits.push("That what the document says is true. The ledger never saw its contents.");
     else if (entry.certified)
       limits.push(
@@ -147,16 +158,28 @@ function limits(proved: Proved): string[] {
     else if (hasSalt) limits.push("Which file was recorded. Add the document to check that.");
     else limits.push("Which file was recorded. This receipt has no salt; ask for the one that the writer got.");
   }
+  if ((proved.matchedAmong ?? 1) > 1) limits.push("The presentation's other files. Check each of them in turn.");
   return [...limits, ...nodeLimits(proved)];
 }
 
 /** What no receipt proves, in a dossier or alone. */
-export function nodeLimits({ entry, insideRequest, anchor, size }: Proved): string[] {
+export function nodeLimits({ entry, insideRequest, anchor, size, sets, keptByOrder }: Proved): string[] {
   const limits = [];
-  if (insideRequest) limits.push("The rest of your file, such as to whom it says to issue the bill.");
-  if (!anchor || anchor.size < size) {
+  const weakness = sets.map(weaknessOf).find(Boolean);
+  if (weakness) {
     limits.push(
-      "That these nodes were still in charge. The keys of a majority of retired nodes could make a false receipt; an anchor from after they retired would refuse it.",
+      `That there is only one history. One dishonest member could have forked the ledger under the nodes that signed, because ${weakness}. Compare with another member's copy.`,
+    );
+  }
+  if (entry.kind === "write" && entry.clock && Math.abs(entry.time - entry.clock) > dateSlack) {
+    limits.push(
+      `When it was saved. The voters dated it ${timeText(entry.time)}, but its signer's clock said ${timeText(entry.clock)}.`,
+    );
+  }
+  if (insideRequest) limits.push("The rest of your file, such as to whom it says to issue the bill.");
+  if ((!anchor || anchor.size < size) && !keptByOrder) {
+    limits.push(
+      "That later history agrees. A recovery may have made it void, or the keys of a majority of retired nodes may have forged it. A later anchor would show either.",
     );
   }
   if (anchor && !anchor.joined) {
@@ -168,6 +191,13 @@ export function nodeLimits({ entry, insideRequest, anchor, size }: Proved): stri
     );
   }
   return limits;
+}
+
+/** Says why two majorities of a set could share the voters of only one member. */
+function weaknessOf({ signers }: Proved["sets"][number]): string | undefined {
+  if (signers.length % 2 === 1) return "their number is odd";
+  const twice = signers.find(({ owner }, index) => signers.findIndex((other) => other.owner === owner) < index);
+  return twice && `${twice.owner} runs two of them`;
 }
 
 function signers({ number, signers }: Proved["sets"][number]): HTMLElement[] {

@@ -10,16 +10,22 @@ export const maxDocumentBytes = 64 << 20;
 
 const maxExponent = 400;
 
+/** How a file matches. `index` is that of its commitment among those given. */
+export interface Match {
+  part: "whole" | "inside" | "wrapped";
+  index: number;
+}
+
 /**
- * Checks that the file is the one to which an entry commits. The issue or certification of a bill may instead commit to the
- * transport document in it: that is "inside" a DCSA issuance request, and "wrapped" in any other file.
+ * Checks that the file is one to which an entry commits. Only a replacement has several commitments. An event that issues or certifies
+ * a bill may instead commit to the transport document in the file: that is "inside" a DCSA issuance request, and "wrapped" in any other file.
  */
 export function checkDocument(
   file: Uint8Array,
-  salt?: Uint8Array,
-  commitment?: Uint8Array,
-  event?: string,
-): "whole" | "inside" | "wrapped" {
+  salt: Uint8Array | undefined,
+  commitments: Uint8Array[],
+  event = "",
+): Match {
   const whole = checksum(file);
   const certifies = event === "bill certify";
   const noDocument = certifies
@@ -28,17 +34,55 @@ export function checkDocument(
   const noSalt = certifies
     ? "a certification has the document's commitment, and its salt is in the receipt of the bill's issue; check the document against that receipt, and see that both show the same commitment"
     : "the receipt has no salt; ask for the receipt that the writer got";
-  demand(commitment?.some(Boolean), "not-compared", noDocument);
+  demand(
+    commitments.some((commitment) => commitment.some(Boolean)),
+    "not-compared",
+    noDocument,
+  );
+  if (event === "credit present" && filesIn(salt) > 1) {
+    checkAmong(whole, salt!, commitments[0]!);
+    return { part: "whole", index: 0 };
+  }
   demand(salt?.length === 32, "not-compared", noSalt);
-  const matches = (sum: Uint8Array) => equalBytes(sha256(concatBytes(salt, sum)), commitment!);
-  if (matches(whole)) return "whole";
+  const indexOf = (sum: Uint8Array) => commitments.findIndex((commitment) => opens(salt, sum, commitment));
+  if (indexOf(whole) >= 0) return { part: "whole", index: indexOf(whole) };
   const value = parseContainer(textOf(file));
-  const inside = event === "bill issue" || certifies ? transportInside(value ?? {}) : undefined;
+  const inside = ["bill issue", "bill replace", "bill certify"].includes(event)
+    ? transportInside(value ?? {})
+    : undefined;
   const cause = value
     ? "its content, or the receipt's salt, has changed"
     : "its bytes, which include its line ends, or the receipt's salt, have changed";
-  demand(inside && matches(canonicalSum(inside)), "document", cause);
-  return isRequest(value!) ? "inside" : "wrapped";
+  const index = inside ? indexOf(canonicalSum(inside)) : -1;
+  demand(index >= 0, "document", cause);
+  return { part: isRequest(value!) ? "inside" : "wrapped", index };
+}
+
+const opens = (salt: Uint8Array, sum: Uint8Array, commitment: Uint8Array) =>
+  equalBytes(sha256(concatBytes(salt, sum)), commitment);
+
+/** The number of files that a receipt's salt is for, or 0. That of several files is a list of 2 to 100 pairs of a salt and a commitment. */
+export function filesIn(salt: Uint8Array = new Uint8Array()): number {
+  if (salt.length === 32) return 1;
+  const pairs = salt.length / 64;
+  return Number.isInteger(pairs) && pairs > 1 && pairs <= 100 ? pairs : 0;
+}
+
+function checkAmong(sum: Uint8Array, salts: Uint8Array, commitment: Uint8Array): void {
+  const pairs = Array.from({ length: filesIn(salts) }, (_, index) => ({
+    salt: salts.subarray(64 * index, 64 * index + 32),
+    own: salts.subarray(64 * index + 32, 64 * index + 64),
+  }));
+  const list = concatBytes(utf8ToBytes("tidewater files v1\0"), ...pairs.map(({ own }) => own));
+  demand(equalBytes(sha256(list), commitment), "document", "the receipt's salt has changed");
+  if (pairs.some(({ salt, own }) => opens(salt, sum, own))) return;
+  const some = `the receipt opens only some of the presentation's ${pairs.length} files, and this is none of those; ask for the whole receipt`;
+  demand(
+    pairs.every(({ salt }) => salt.some(Boolean)),
+    "not-compared",
+    some,
+  );
+  throw new Invalid("document", `it is none of the presentation's ${pairs.length} files, or has changed`);
 }
 
 export const wrapped = "the file holds the document inside other fields, which nothing proves";

@@ -3,9 +3,10 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { checkDocument, wrapped } from "./document.js";
 import type { Entry, Write } from "./entry.js";
-import { follow, type Bill } from "./follow.js";
+import { begin, follow, issuedBy, oneIssue, type Bill } from "./follow.js";
 import { demand, within } from "./invalid.js";
 import { lineageShape } from "./lineage.js";
+import type { IssuedBill } from "./payload.js";
 import { inclusion, receiptChecker, type Inputs, type Proved } from "./receipt.js";
 import { bytes, list, object, oneOf, optional, read } from "./shape.js";
 import { billAskedFor, judgeTitle, type Title } from "./title.js";
@@ -51,12 +52,23 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     last = check({ ...proof, lineage });
     const { entry, position } = last;
     demand(entry.kind === "write", "history", `the entry at position ${position} is no event of a bill`);
-    bill = within(`the event at position ${position}`, () => follow(bill, entry));
-    if (index === 0) {
-      const isInside = (each: Uint8Array) =>
-        within("the document", () => checkDocument(each, salt, entry.commitment, entry.event)) !== "whole";
-      demand(!isInside(document), "document", wrapped);
-      insideRequest = inputs.document !== undefined && isInside(inputs.document);
+    if (index > 0) bill = within(`the event at position ${position}`, () => follow(bill!, entry));
+    else {
+      const issued = issuedBy(entry);
+      within(`the event at position ${position}`, () => demand(issued.length > 0, "history", oneIssue));
+      const match = (each: Uint8Array, among: IssuedBill[]) =>
+        within("the document", () =>
+          checkDocument(
+            each,
+            salt,
+            among.map(({ commitment }) => commitment),
+            entry.event,
+          ),
+        );
+      const own = match(document, issued);
+      demand(own.part === "whole", "document", wrapped);
+      bill = begin(issued[own.index]!, entry);
+      insideRequest = inputs.document !== undefined && match(inputs.document, [bill]).part !== "whole";
     }
     return { position, entry, holder: bill.holder };
   });
@@ -66,6 +78,8 @@ export function verifyDossier(inputs: DossierInputs): Finding {
   }
   const certified = file.certification !== undefined;
   last = { ...last!, insideRequest };
+  const successors = history.length > 1 ? history.at(-1)!.entry.issued : undefined;
+  if (successors) bill!.state = `replaced by ${successors.map(({ id }) => id).join(", ")}`;
   return judgeTitle(bill!.id, bill, last, inputs, { document, history, certified, last });
 }
 

@@ -26,7 +26,7 @@ export interface Write extends Payload {
 /** What an entry says. One that a later release wrote may be `unknown`, and is no less committed. */
 export type Entry =
   | Write
-  | { kind: "genesis" | "election" | "recovery order" | "enlistments" | "unknown" }
+  | { kind: "genesis" | NamedKind | "unknown" }
   | { kind: "root"; time: number; term: number; leader: string }
   | { kind: "transition" | "handover"; set: number; nodes: string[] };
 
@@ -45,11 +45,8 @@ export function readEntry(bytes: Uint8Array): Entry {
 }
 
 /** These are named but not read, so that verifiers which do not know the kind give the same verdict. */
-const namedKinds: Record<number, "election" | "recovery order" | "enlistments"> = {
-  6: "election",
-  7: "recovery order",
-  8: "enlistments",
-};
+const namedKinds: Record<number, NamedKind> = { 6: "election", 7: "recovery order", 8: "enlistments", 9: "clock" };
+type NamedKind = "election" | "recovery order" | "enlistments" | "clock";
 
 const kinds: Record<number, (reader: Reader) => Entry> = {
   1: readGenesisEntry,

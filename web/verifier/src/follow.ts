@@ -2,12 +2,16 @@
 
 import type { Write } from "./entry.js";
 import { demand } from "./invalid.js";
-import type { Claim } from "./payload.js";
+import { issuerOf } from "./names.js";
+import type { Claim, IssuedBill } from "./payload.js";
 
 /** A bill as its events have left it. */
 export interface Bill extends Claim {
   id: string;
   commitment: Uint8Array;
+  straight: boolean;
+  /** A named endorsement has ended the chain. */
+  named: boolean;
   /** The recipient of its latest offer, whether that passes the title, and who has agreed to unwind it. */
   sale?: { to: string; endorses: boolean; unwinders: string[] };
 }
@@ -18,13 +22,31 @@ const accepted: Record<string, string> = {
   "surrendered for paper": "on paper",
 };
 
-const unissued = { state: "active", holder: "", endorsee: "", pledged: false, presented: false };
+/** The bills that a write issues: one for an issue, and each new one of a replacement. */
+export function issuedBy(write: Write): IssuedBill[] {
+  if (write.event !== "bill issue") return write.issued ?? [];
+  const straight = fact(write, "kind") === "straight";
+  return [
+    {
+      id: write.document,
+      commitment: write.commitment!,
+      straight,
+      holder: fact(write, "holder")!,
+      endorsee: endorseeOf(write),
+    },
+  ];
+}
 
-/** Gives the bill after an event. An event that this verifier has no rule for is refused, since it may have changed anything. */
-export function follow(before: Bill | undefined, write: Write): Bill {
-  const { event, document, commitment, bills } = write;
-  demand((event === "bill issue") === !before, "history", "a document's history has one issue, which comes first");
-  const bill = before ?? { ...unissued, id: document, commitment: commitment!, version: write.version! };
+/** Gives one of the bills that a write issues, as that leaves it. */
+export function begin(issued: IssuedBill, write: Write): Bill {
+  const version = write.issued ? 1 : write.version! + 1;
+  return { ...issued, version, state: "active", named: false, pledged: false, presented: false };
+}
+
+/** Gives the bill after a later event. One that this verifier has no rule for is refused, since it may have changed anything. */
+export function follow(bill: Bill, write: Write): Bill {
+  const { event, document, bills } = write;
+  demand(!issuedBy(write).some(({ id }) => id === bill.id), "history", oneIssue);
   const isOwn = event.startsWith("bill ") && document === bill.id;
   const version = isOwn ? write.version : bills?.find(({ id }) => id === bill.id)?.version;
   const change = changes[event];
@@ -35,16 +57,29 @@ export function follow(before: Bill | undefined, write: Write): Bill {
   return { ...bill, version: version + 1, holder, offer: undefined, ...change(bill, write) };
 }
 
+export const oneIssue = "a document's history has one issue, which comes first";
+
 const fact = ({ facts }: Write, wanted: string) => facts.find(({ name }) => name === wanted)?.value;
 const actor = (write: Write) => write.inNameOf ?? write.member;
+const isByIssuer = (write: Write) => actor(write) === issuerOf(write.document);
+const endorseeOf = (write: Write) => (fact(write, "endorsee") ?? fact(write, "consignee"))!.replace(/^\(blank\)$/, "");
 
 /** What an event changes, besides the holder that it names. It ends an offer unless this keeps that. */
 type Change = (bill: Bill, write: Write) => Partial<Bill>;
 
 const nothingElse: Change = () => ({});
 
-const entitle: Change = (_, write) => ({
-  endorsee: (fact(write, "endorsee") ?? fact(write, "consignee"))!.replace(/^\(blank\)$/, ""),
+const entitle: Change = (_, write) => ({ endorsee: endorseeOf(write), named: fact(write, "endorsement") === "named" });
+
+const handBack: Change = (bill, write) =>
+  fact(write, "holder")
+    ? entitle(bill, write)
+    : { state: "void", holder: issuerOf(bill.id), endorsee: "", straight: false, named: false };
+
+const forward: Change = ({ holder, endorsee, straight, named }, write) => ({
+  holder: actor(write),
+  endorsee: endorsee === holder && !straight && !named ? actor(write) : endorsee,
+  presented: !isByIssuer(write),
 });
 
 const sell: Change = ({ offer, sale }, write) => {
@@ -59,7 +94,6 @@ const unwind: Change = ({ holder, offer, sale }, write) => {
 };
 
 const changes: Record<string, Change> = {
-  "bill issue": entitle,
   "bill transfer": nothingElse,
   "bill endorse": entitle,
   "bill pledge": () => ({ pledged: true }),
@@ -77,7 +111,11 @@ const changes: Record<string, Change> = {
   "bill decline": nothingElse,
   "bill retract": nothingElse,
   "bill unwind": unwind,
+  "bill replace": () => ({ state: "replaced" }),
+  "bill return": handBack,
   "credit present": () => ({ presented: true }),
   "credit withdraw": () => ({ presented: false }),
-  "credit honour": (_, write) => ({ presented: false, holder: actor(write) }),
+  "credit honour": (_, write) => ({ presented: !!write.forwards && !isByIssuer(write), holder: actor(write) }),
+  "credit reimburse": forward,
+  "credit keep": () => ({ presented: false }),
 };

@@ -14,6 +14,9 @@ export interface Freshness {
 
 const clockSlack = 60_000;
 
+/** How far a write's date may be from its signer's clock, in milliseconds, before they disagree. */
+export const dateSlack = 300_000;
+
 /** Puts a ledger time into words. */
 export function timeText(milliseconds: number): string {
   const stamp: string | null = new Date(milliseconds).toJSON();
@@ -29,8 +32,14 @@ export function checkFresh(entry: Entry, { ref, maxAge, now = Date.now() }: Fres
   }
   if (maxAge !== undefined) {
     const time = "time" in entry ? entry.time : 0;
+    // The voters' clocks may have been fast, and the entry would then seem new for longer.
+    const oldest = entry.kind === "write" && entry.clock && time > entry.clock + dateSlack ? entry.clock : time;
     const dated = `it is dated ${timeText(time)}`;
-    demand(time >= now - maxAge, "stale", `${dated}, which is too long ago, so ask for a new certification`);
+    demand(
+      oldest >= now - maxAge,
+      "stale",
+      `it is dated ${timeText(oldest)}, which is too long ago, so ask for a new certification`,
+    );
     demand(time <= now + clockSlack, "stale", `${dated}, and this computer's clock says ${timeText(now)}`);
   }
 }

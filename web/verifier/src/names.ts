@@ -11,6 +11,9 @@ export function isId(text: string): boolean {
   return slash >= 0 && isName(text.slice(0, slash)) && isNumber(text.slice(slash + 1));
 }
 
+/** The member that has issued the bill or credit with an id. */
+export const issuerOf = (id: string): string => id.slice(0, id.indexOf("/"));
+
 /** Reports whether the bytes are UTF-8, not empty, and free of ASCII control characters. */
 export function isRecordKey(bytes: Uint8Array): boolean {
   try {

@@ -3,7 +3,7 @@
 import { checkAscending, decodeText, Reader } from "./binary.js";
 import { durationText } from "./duration.js";
 import { demand, Invalid } from "./invalid.js";
-import { isId, isNumber, isRecordKey, isReserved } from "./names.js";
+import { isId, isNumber, isRecordKey, isReserved, issuerOf } from "./names.js";
 
 /** One thing that a write says, such as `{name: "holder", value: "bank1"}`. */
 export interface Fact {
@@ -42,10 +42,23 @@ export interface Payload {
   offer?: { to: string; endorses: boolean; lasts: number };
   /** The bills that an event of a drawing changes, each with the version that it builds on. */
   bills?: { id: string; version: number }[];
+  /** An honour that leaves its bills locked, unless it is the issuer's. */
+  forwards?: boolean;
+  /** The new bills of a replacement, which ends its own document and its `bills`. */
+  issued?: IssuedBill[];
 }
 
-/** Reads one field of a payload into the result. */
-type Field = (reader: Reader, into: Payload) => void;
+/** A bill as its issue makes it. */
+export interface IssuedBill {
+  id: string;
+  commitment: Uint8Array;
+  straight: boolean;
+  holder: string;
+  endorsee: string;
+}
+
+/** Reads one field of a payload into the result. `id` is the write's document. */
+type Field = (reader: Reader, into: Payload, id?: string) => void;
 
 /** A field that is shown under a name, unless its value is empty. */
 function fact(name: string, read: (reader: Reader) => string): Field {
@@ -62,10 +75,12 @@ function textThat(isValid: (text: string) => boolean, reader: Reader, limit: num
   return text;
 }
 
+const readCustomer = (reader: Reader) => textThat((text) => /^[!-~]*$/.test(text), reader, 64);
+
 /** Reads a party, or empty text for nobody. */
 function readParty(reader: Reader): string {
   const member = reader.optionalName();
-  const customer = member && textThat((text) => /^[!-~]*$/.test(text), reader, 64);
+  const customer = member && readCustomer(reader);
   return customer === "" ? member : `${member}:${customer}`;
 }
 
@@ -113,15 +128,18 @@ const optionalCommitment: Field = (reader, into) => {
 const [holder, holderIfChanged] = [somebody("holder"), party("holder")];
 const surrenderer = fact("surrendered by", (reader) => reader.name());
 const drawing = fact("drawing", (reader) => textThat(isNumber, reader, 100));
-const bills: Field = (reader, into) => {
-  const named = reader.list(100, () => ({ id: textThat(isId, reader, 200), version: reader.uint() }));
-  checkAscending(
-    named.map(({ id }) => id),
-    "its bills",
-  );
-  into.bills = named.map(({ id, version }) => ({ id, version: Number(version) }));
-  fact("bills", () => named.map(({ id, version }) => `${id} (version ${version})`).join(", "))(reader, into);
-};
+const billsAs =
+  (name: string): Field =>
+  (reader, into) => {
+    const named = reader.list(100, () => ({ id: textThat(isId, reader, 200), version: reader.uint() }));
+    checkAscending(
+      named.map(({ id }) => id),
+      "its bills",
+    );
+    into.bills = named.map(({ id, version }) => ({ id, version: Number(version) }));
+    fact(name, () => named.map(({ id, version }) => `${id} (version ${version})`).join(", "))(reader, into);
+  };
+const bills = billsAs("bills");
 
 const endorsement: Field = (reader, into) => {
   const [endorsee, isNamed] = [readParty(reader), reader.bool()];
@@ -173,10 +191,11 @@ const states = [
   "void",
   "surrendered for paper",
   "on paper",
+  "replaced",
 ];
 
 /** Reports whether a bill in this state gives no claim to the goods. */
-export const hasEnded = (state: string): boolean => ["accomplished", "void", "on paper"].includes(state);
+export const hasEnded = (state: string): boolean => ["accomplished", "void", "on paper", "replaced"].includes(state);
 
 const claim: Field = (reader, into) => {
   const version = reader.uint();
@@ -223,6 +242,76 @@ const filed: Field = (reader, into) => {
   into.facts.push(...facts.map(({ name, value }) => ({ name: `proposed ${name}`, value })));
 };
 
+/** From version 6 of the rules, some events may say more after their usual fields. */
+function addition(field: Field): Field {
+  return (reader, into) => reader.skips(additionMark) && field(reader, into);
+}
+
+const outcome = fact("makes the bill", (reader) => {
+  const state = states[reader.byte()];
+  demand(state && state !== "replaced" && hasEnded(state), "malformed", "no acceptance has that outcome");
+  return state;
+});
+
+const payees: Field = (reader, into) => {
+  demand(into.bills!.length > 0, "malformed", "it names payees, but no bills");
+  const customers = new Set(into.bills!.map(() => readCustomer(reader)));
+  fact("paid for the customer", () => [...customers].filter(Boolean).join(", "))(reader, into);
+  into.facts.push({ name: "lock", value: "the bills stay locked unless the credit's issuer has honoured" });
+  into.forwards = true;
+};
+
+const reimbursedBills: Field = (reader, into) => {
+  bills(reader, into);
+  if (into.bills!.length === 0) into.facts.push({ name: "bills", value: "none, since another bank has kept them" });
+};
+
+const restored: Field = (reader, into) => {
+  holderIfChanged(reader, into);
+  const isUndoneIssue = into.facts.length === 0;
+  endorsement(reader, into);
+  if (isUndoneIssue) into.facts = [{ name: "makes the bill", value: "void" }];
+};
+
+const newBills: Field = (reader, into, id) => {
+  const issued = reader.list(100, () => ({
+    id: textThat(isId, reader, 200),
+    straight: reader.bool(),
+    commitment: reader.bytes(32),
+    holder: readParty(reader),
+    endorsee: readParty(reader),
+  }));
+  checkAscending(
+    issued.map(({ id }) => id),
+    "its new bills",
+  );
+  const ids = [id!, ...[...into.bills!, ...issued].map(({ id }) => id)];
+  const areDistinct = (values: string[]) => new Set(values).size === values.length;
+  demand(
+    issued.length > 0 && ids.length <= 100 && areDistinct(ids),
+    "malformed",
+    "its lists of bills do not fit together",
+  );
+  demand(
+    ids.every((each) => issuerOf(each) === issuerOf(id!)),
+    "malformed",
+    "its bills are of several carriers",
+  );
+  demand(
+    areDistinct(issued.map(({ commitment }) => commitment.join())),
+    "malformed",
+    "two new bills have one commitment",
+  );
+  for (const { id, straight, holder, endorsee } of issued) {
+    demand(holder, "malformed", "it names no holder");
+    const title = straight
+      ? `straight, consignee ${endorsee || "(none)"}`
+      : `to order, endorsee ${endorsee || "(blank)"}`;
+    into.facts.push({ name: "new bill", value: `${id}, held by ${holder}, ${title}` });
+  }
+  into.issued = issued;
+};
+
 const banks = [member("nominated bank"), member("advising bank"), member("confirming bank")];
 
 const ops: Record<number, [event: string, ...fields: Field[]]> = {
@@ -232,7 +321,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x04: ["bill pledge"],
   0x05: ["bill release", holderIfChanged],
   0x06: ["bill surrender", choice("for", "delivery", "amendment")],
-  0x07: ["bill accept", surrenderer],
+  0x07: ["bill accept", surrenderer, addition(outcome)],
   0x08: ["bill reject", surrenderer],
   0x09: ["bill note", commitment],
   0x0a: ["bill certify", claim],
@@ -243,6 +332,8 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x0f: ["bill paid", holder],
   0x10: ["bill unwind"],
   0x11: ["bill surrender-for-paper"],
+  0x12: ["bill replace", billsAs("also ends"), newBills],
+  0x13: ["bill return", restored],
   0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap")],
   0x21: ["credit advise"],
   0x22: ["credit confirm"],
@@ -251,14 +342,15 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x25: ["credit accept"],
   0x26: ["credit reject"],
   0x27: ["credit present", optionalCommitment, drawing, share("share"), bills],
-  0x28: ["credit honour", drawing, bills],
+  0x28: ["credit honour", drawing, bills, addition(payees)],
   0x29: ["credit refuse", optionalCommitment, drawing],
   0x2a: ["credit withdraw", drawing, bills],
   0x2b: ["credit settle", drawing],
   0x2c: ["credit close"],
   0x2d: ["credit note", commitment],
-  0x2e: ["credit reimburse", drawing],
+  0x2e: ["credit reimburse", drawing, addition(reimbursedBills)],
   0x2f: ["credit dispute", optionalCommitment, drawing],
+  0x30: ["credit keep", drawing, bills],
   0x40: ["record put", choice("shared", "", "yes"), value],
   0x50: ["instruction file", filed],
   0x51: ["instruction cancel"],
@@ -272,8 +364,8 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
 };
 
 const [recordPut, firstInstructionOp, firstGovernanceOp] = [0x40, 0x50, 0x80];
-const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f];
-const [inNameOfMark, approvalMark] = [2, 3];
+const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x30];
+const [inNameOfMark, approvalMark, additionMark] = [2, 3, 4];
 
 /** Reports whether a known op may act on that document, under that reference or, if it is empty, a version. */
 function isAddressed(op: number, document: Uint8Array, reference: string): boolean {
@@ -300,7 +392,7 @@ export function readPayload(op: number, document: Uint8Array, reference: string,
   const payload: Payload = { event, facts: [] };
   try {
     if (op === recordPut) readApproval(reader, payload); // its value takes all the rest
-    for (const field of fields) field(reader, payload);
+    for (const field of fields) field(reader, payload, decodeText(document));
     if (op < recordPut) {
       if (reader.skips(inNameOfMark)) payload.inNameOf = reader.name();
       readApproval(reader, payload);

@@ -1,8 +1,8 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
 import { certificateShape, signersOf, type Signer } from "./certificate.js";
-import { checkDocument, wrapped } from "./document.js";
-import { readEntry, type Entry } from "./entry.js";
+import { checkDocument, filesIn, wrapped } from "./document.js";
+import { readEntry, type Entry, type Write } from "./entry.js";
 import { checkFresh } from "./fresh.js";
 import { demand, within } from "./invalid.js";
 import { checkCertificate, lineageShape } from "./lineage.js";
@@ -41,6 +41,10 @@ export interface Proved {
   hasSalt: boolean;
   /** Whether a document was given. If so, it matched. */
   documentMatched: boolean;
+  /** Of a replacement, the new bill whose document was given. */
+  matchedBill?: string;
+  /** If a document was given, the number of files that it was recorded with, itself included. */
+  matchedAmong?: number;
   /** What matched is the transport document inside the file. The rest of the file is not proved. */
   insideRequest: boolean;
   /**
@@ -93,14 +97,23 @@ export function verify(files: Inputs): Proved {
   }
   const matched =
     files.document &&
-    within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
+    within("the document", () => checkDocument(files.document!, receipt.salt, commitmentsOf(write), write?.event));
   const asksForTitle = files.bill ?? files.ref ?? (write?.certified ? files.maxAge : undefined);
-  const found = { ...proved, documentMatched: matched !== undefined, insideRequest: (matched ?? "whole") !== "whole" };
+  const found = {
+    ...proved,
+    documentMatched: matched !== undefined,
+    insideRequest: (matched?.part ?? "whole") !== "whole",
+    matchedBill: matched && write?.issued?.[matched.index]!.id,
+    matchedAmong: matched && filesIn(receipt.salt),
+  };
   if (asksForTitle !== undefined) judgeCertification(found, files);
   else checkFresh(proved.entry, files);
-  demand(matched !== "wrapped", "wrapped", wrapped);
+  demand(matched?.part !== "wrapped", "wrapped", wrapped);
   return found;
 }
+
+const commitmentsOf = (write?: Write) =>
+  write?.issued?.map(({ commitment }) => commitment) ?? (write?.commitment ? [write.commitment] : []);
 
 type Receipt = Omit<ReturnType<typeof receiptShape>, "format" | "salt"> & { salt?: Uint8Array };
 
@@ -162,7 +175,9 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       size: certificate.size,
       root: base64.encode(certificate.root),
       sets: sets.map((set) => ({ number: set.number, signers: signersOf(certificate, set) })),
-      hasSalt: receipt.salt?.length === 32,
+      hasSalt:
+        receipt.salt?.length === 32 ||
+        (entry.kind === "write" && entry.event === "credit present" && filesIn(receipt.salt) > 1),
       documentMatched: false,
       insideRequest: false,
       anchor: anchored,

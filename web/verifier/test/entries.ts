@@ -59,7 +59,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
   function claim(): Uint8Array {
     if (random(4) === 0) return zeros(1);
     const flags = random(16);
-    const head = [uint(3), Uint8Array.of(mostly(1, 0, 7, 8), mostly(flags, 16))];
+    const head = [uint(3), Uint8Array.of(mostly(1, 0, 7, 8, 9), mostly(flags, 16))];
     return concatBytes(...head, party(), party(), lock(), flags & 8 ? offer() : zeros(0), hash());
   }
   const inNameOf = () => (random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(2, 1, 3)), name("bank2")));
@@ -67,29 +67,39 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(3, 4)), keyNumber(), keyNumber(), uint(1));
   const keyNumber = () => uint(2, 2n ** 32n - 1n);
 
+  const addition = (field: () => Uint8Array) => () =>
+    random(2) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(4, 5)), field());
+  function newBill(index: number): Uint8Array {
+    const id = text(`shipper1/B${numbered(index)}`, 109, "shipper2/B", "shipper1/A0000");
+    return concatBytes(id, flag(), index === 0 ? hash() : zeros(32).fill(index), party(), party());
+  }
+
   const payloads: Record<number, (() => Uint8Array)[]> = {
     0x01: [hash, flag, party, party],
     0x02: [party],
     0x03: [party, party, flag],
     0x05: [party],
     0x06: [flag],
-    0x07: [name],
+    0x07: [name, addition(() => Uint8Array.of(mostly(pick(random, [4, 5, 7]), 0, 1, 8)))],
     0x08: [name],
     0x09: [hash],
     0x0a: [claim],
     0x0b: [offerTerms, () => encodeUint(mostly(1, 0, 7_776_000_000, 7_776_000_001))],
     0x0c: [party],
     0x0f: [party],
+    0x12: [bills, () => list(99, newBill)],
+    0x13: [party, party, flag],
     0x20: [hash, party, name, name, name, limits],
     0x23: [hash, limits],
     0x27: [optionalHash, drawing, share, bills],
-    0x28: [drawing, bills],
+    0x28: [drawing, bills, addition(() => concatBytes(text("c-7", 64), random(2) > 0 ? zeros(1) : zeros(0)))],
     0x29: [optionalHash, drawing],
     0x2a: [drawing, bills],
     0x2b: [drawing],
     0x2d: [hash],
-    0x2e: [drawing],
+    0x2e: [drawing, addition(bills)],
     0x2f: [optionalHash, drawing],
+    0x30: [drawing, bills],
     0x40: [approval, flag, value],
     0x81: [value],
   };
@@ -112,14 +122,20 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     const isSealed = mostly(hasExtras || random(2) > 0, false);
     const seal = isSealed ? [uint(2, 1000n), uint(1, 2n ** 32n - 1n), uint(9), zeros(64), omitted()] : [zeros(1)];
     if (hasExtras) seal.push(...extras());
-    const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x30);
+    const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x32);
     const reserved = [`vote/${"a".repeat(16)}/no`, `withdraw/${"0".repeat(16)}`, `add-key/${"f".repeat(64)}`];
     const isByReference =
-      [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x81].includes(op) || (op === 0x40 && random(2) > 0);
+      [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x30, 0x81].includes(op) ||
+      (op === 0x40 && random(2) > 0);
     const reference = mostly(!isByReference, isByReference)
       ? zeros(1)
       : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
-    const address = [Uint8Array.of(op), id(), reference, ...(reference.length === 1 ? [uint(1)] : [])];
+    const address = [
+      Uint8Array.of(op),
+      id(op === 0x12 ? mostly(999, 0) : 0),
+      reference,
+      ...(reference.length === 1 ? [uint(1)] : []),
+    ];
     return [
       uint(9),
       name(),
@@ -140,7 +156,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     4: () => [set()],
     5: handover,
   };
-  const kind = random(4) > 0 ? pick(random, [2, 2, 2, 3, 5]) : random(7);
+  const kind = random(4) > 0 ? pick(random, [2, 2, 2, 3, 5]) : random(11);
   return concatBytes(
     Uint8Array.of(kind, mostly(hasExtras && kind === 2 ? 2 : 1, 0, 1, 2, 3)),
     ...(kinds[kind]?.() ?? [zeros(mostly(1, 65_533, 65_534))]),

@@ -113,7 +113,7 @@ test("the events of a trade", () => {
   play("bank1", `bill surrender ${bill} --for amendment`, /^bill surrender; for amendment$/);
   play("shipper1", `bill reject ${bill}`, /^bill reject; surrendered by bank1$/);
   play("bank1", `bill surrender ${bill}`, /^bill surrender; for delivery$/);
-  play("shipper1", `bill accept ${bill}`, /^bill accept; surrendered by bank1$/);
+  play("shipper1", `bill accept ${bill}`, /^bill accept; surrendered by bank1; makes the bill accomplished$/);
   play("bank1", "record put clé värde --shared", /^record put; shared yes; value värde$/);
 });
 
@@ -160,16 +160,20 @@ test("both verifiers follow a dossier through every event of a bill", () => {
     shipper2 credit withdraw ${credit} --drawing E1
     shipper2 credit present ${credit} --bill ${bill} --percent 1 --drawing E2
     bank2 credit honour ${credit} --drawing E2
-    bank2 bill pledge ${bill}
-    bank2 bill release ${bill} --to bank3:c-1
+    bank4 credit reimburse ${credit} --drawing E2
+    bank4 credit keep ${credit} --drawing E2
+    bank4 bill transfer ${bill} --to bank2
+    bank2 bill return ${bill}
+    bank4 bill pledge ${bill}
+    bank4 bill release ${bill} --to bank3:c-1
     bank3 bill offer ${bill} --to bank4
     bank4 bill decline ${bill}
     bank3 bill offer ${bill} --to bank4
     bank3 bill retract ${bill}
     bank3 bill offer ${bill} --to bank4
-    bank4 bill take ${bill} --version 12
+    bank4 bill take ${bill} --version 16
     bank4 bill offer ${bill} --to bank5 --against-payment --endorse
-    bank5 bill take ${bill}
+    bank5 bill take ${bill} --version 18
     bank5 bill unwind ${bill}
     bank4 bill paid ${bill}
     bank5 bill endorse ${bill} --to bank1 --transfer
@@ -177,7 +181,10 @@ test("both verifiers follow a dossier through every event of a bill", () => {
     shipper1 bill reject ${bill}
     bank1 bill surrender ${bill} --for paper
     shipper1 bill accept ${bill}`.split(/\n */);
-  for (const step of steps) run(step.split(" ")[0]!, step.replace(/\S+ /, ""));
+  for (const step of steps) {
+    if (step.includes("keep")) run("bank1", `credit dispute ${credit} --drawing E2`);
+    run(step.split(" ")[0]!, step.replace(/\S+ /, ""));
+  }
   const whole = pack("--file cover.txt --proof d-1.json", "d-1-dossier.json");
   assert.equal(whole.history.length, steps.length + 1);
   for (let length = 1; length <= steps.length; length++) {
@@ -185,6 +192,38 @@ test("both verifiers follow a dossier through every event of a bill", () => {
     assert.equal(judgeDossier({ ...whole, history: whole.history.slice(0, length) }), want);
   }
   assert.equal(judgeDossier(whole), "not-live");
+});
+
+test("a replacement ends one dossier and begins others, and each file of a presentation verifies alone", async (t) => {
+  run("shipper1", "bill issue --file cover.txt --number OLD --blank --holder shipper2 --receipt old.json");
+  run("shipper2", "bill surrender shipper1/OLD --for amendment");
+  run(
+    "shipper1",
+    "bill replace shipper1/OLD --file cover.txt --number PART-A --file credit.txt --number PART-B --blank --receipts .",
+  );
+  assert.equal(judgeDossier(pack("--file cover.txt --proof old.json", "old-dossier.json")), "not-live");
+  const part = pack("--file credit.txt --proof PART-B.json --ref part", "part.json");
+  assert.equal(judgeDossier(part, { bill: "shipper1/PART-B", ref: "part" }), "valid");
+  assert.equal(judgeDossier(part, { bill: "shipper1/PART-A", ref: "part" }), "other-bill");
+  assert.equal(judgeDossier({ ...part, document: file("mt700.txt").toString("base64") }), "document");
+  run("shipper2", "credit present bank1/LC-1 --percent 1 --file cover.txt --file bill.json --receipt both.json");
+
+  const page = await openPage(t);
+  await choose(page, { genesis: path("net/genesis.json") });
+  for (const [receipt, document, words] of [
+    [
+      "old-dossier.json",
+      undefined,
+      /^Not valid: the bill is not live[^]*replaced by shipper1\/PART-A, shipper1\/PART-B/,
+    ],
+    ["part.json", undefined, /^True, but[^]*bill replace of shipper1\/OLD/],
+    ["PART-B.json", "credit.txt", /^Valid receipt, and the document matches[^]*the one of bill shipper1\/PART-B/],
+    ["PART-B.json", "mt700.txt", /^The document does not match/],
+    ["both.json", "bill.json", /^Valid receipt, and the document matches[^]*one of the 2 files/],
+    ["both.json", "credit.txt", /^The document does not match/],
+  ] as const) {
+    assert.match(await choose(page, { receipt: path(receipt), document: document && path(document) }), words);
+  }
 });
 
 test("no dossier passes a void, changed or stale document", async (t) => {
@@ -393,8 +432,8 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
     "a byte-order mark": [`\uFEFF${honest}`, true],
     "two byte-order marks": [`\uFEFF\uFEFF${honest}`, false],
     "a signature that needs the cofactor": [forge(signers, pledge, 5, 9, signWithTorsion), false],
-    "an unknown kind of entry": [forge(signers, Uint8Array.of(9, 1)), true],
-    "an unknown kind in an unknown format": [forge(signers, Uint8Array.of(9, 2)), true],
+    "an unknown kind of entry": [forge(signers, Uint8Array.of(99, 1)), true],
+    "an unknown kind in an unknown format": [forge(signers, Uint8Array.of(99, 2)), true],
     "a write in an unknown format": [forge(signers, Uint8Array.of(2, 3, 0)), false],
     "an empty entry": [forge(signers, Uint8Array.of()), true],
     "a payload cut short": [forge(signers, write(0x01, "shipper1/A", Uint8Array.of(1))), true],
@@ -419,10 +458,15 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
   }
 });
 
-test("the page names an entry of enlistments", async (t) => {
-  writeFileSync(path("enlisted.json"), forge(nodeKeys(), Uint8Array.of(8, 1, 0)));
-  const files = { genesis: path("net/genesis.json"), receipt: path("enlisted.json") };
-  assert.match(await choose(await openPage(t), files), /the word of new nodes/);
+test("the page names an entry of enlistments, and one of clocks", async (t) => {
+  const page = await openPage(t);
+  for (const [kind, words] of [
+    [8, /the word of new nodes/],
+    [9, /the signed clocks/],
+  ] as const) {
+    writeFileSync(path(`kind-${kind}.json`), forge(nodeKeys(), Uint8Array.of(kind, 1, 0)));
+    assert.match(await choose(page, { genesis: path("net/genesis.json"), receipt: path(`kind-${kind}.json`) }), words);
+  }
 });
 
 test("receipts for the entries before, of and after a change of nodes", async (t) => {
@@ -451,6 +495,7 @@ test("receipts for the entries before, of and after a change of nodes", async (t
     kinds.add(entry.kind);
   }
   kinds.delete("election"); // only if the lead was passed
+  kinds.delete("clock"); // only if one was due
   assert.deepEqual([...kinds].sort(), ["handover", "root", "transition", "write"]);
 
   run("bank1", "anchor --out anchor.json");
@@ -463,6 +508,7 @@ test("receipts for the entries before, of and after a change of nodes", async (t
   const genesis = path("net/genesis.json");
   const after = await choose(page, { genesis, receipt: path(`at-${last}.json`) });
   assert.match(after, /^Valid receipt[^]*nodes of set 1/);
+  assert.match(after, /could have forked the ledger[^]*their number is odd[^]*A recovery may have made it void/);
 
   const proposal = await choose(page, { receipt: path(`at-${proposed.position}.json`) });
   assert.match(proposal, /add the voter\s[^]*n4[^]*retire the node\sn1/i);

@@ -21,13 +21,14 @@ function copies(t: TestContext) {
 test("the page gives every vector its verdict", async (t) => {
   const page = await openPage(t);
   assert.ok((await choose(page, { genesis })).includes(vectors.ledger));
-  for (const { name, receipt, anchor, proof, document, order, fingerprint, valid, reason } of vectors.vectors) {
+  for (const { name, receipt, anchor, proof, document, order, fingerprint, valid, reason, proved } of vectors.vectors) {
     const files = Object.entries({ receipt, anchor, proof, document, order });
     await choose(page, Object.fromEntries(files.map(([slot, file]) => [slot, file && vectorPath(file)])));
     if (fingerprint) await page.fill("#fingerprint", fingerprint);
     const text = await result(page);
     assert.match(text, valid ? /^Valid receipt/ : new RegExp(`^Rule: ${reason}$`, "m"), name);
     assert.equal(text.includes("What is proved"), valid || reason === "not-compared", name);
+    if (valid) assert.equal(/^signer's clock/im.test(text), proved?.clock !== undefined, name);
     assert.equal(await isGreen(page), false, name);
   }
 });
