@@ -40,3 +40,15 @@ A document's page reads all of its member's waiting instructions for the same re
 
 A dialog scrolls to its top whenever its content changes, and every outcome comes first. A footer that stays in view was the other choice, but an outcome with its warnings can be taller than a phone's window.
 The verifier page has no dialog, so its verdict sticks to the top of the window.
+
+## Forms and events
+
+The console draws each form from `/v1/forms`, which the gateway derives from the table of events. We kept hand-written fields for the events whose inputs need a choice or an explanation,
+such as a title that is a party or is blank. Deriving those too would have moved the console's wording into the API. A test fails unless every event of the gateway has been saved from the console.
+
+The verifier page derives nothing, since it exists to be a second opinion. It is held to the table by `trade/testdata/events.json`, and refuses a history with an event that it has no rule for.
+
+## A test that proved nothing
+
+The first test of the reload passed on 0.5.0. It held the write and the new page back with routes that each served once. When the last such route was used up, the browser stopped intercepting, and let both
+requests go together. With routes that stay, the test fails on 0.5.0. Every new test of the pages was then run against that release, which also showed that the vote's dialog was too short to hide its outcome.

@@ -47,7 +47,15 @@ export function get<Answer>(path: string, query: Record<string, string | number 
   return call(`v1/${path}?${new URLSearchParams(given)}`, 30, {});
 }
 
+export type NamedFile = { name: string; base64: string };
+
+/** filesOf returns the documents to which a request would commit. */
+export function filesOf(body: object): NamedFile[] {
+  const { file, files } = body as { file?: NamedFile; files?: NamedFile[] };
+  return files ?? (file ? [file] : []);
+}
+
 /** post leaves time for a large document to arrive. ref is the write's Idempotency-Key. */
 export function post<Answer>(path: string, body: object, ref?: string): Promise<Answer> {
-  return call(`v1/${path}`, "file" in body ? 90 : 30, { method: "POST", body: JSON.stringify(body), headers: ref ? { "Idempotency-Key": ref } : {} });
+  return call(`v1/${path}`, filesOf(body).length > 0 ? 90 : 30, { method: "POST", body: JSON.stringify(body), headers: ref ? { "Idempotency-Key": ref } : {} });
 }

@@ -99,6 +99,6 @@ function instructionCard(visit: Visit, instruction: InstructionAtPosition, steps
     }),
     details.value_base64 && [h("h3", "", "Its value, read as UTF-8"), h("pre", "", textOf(details.value_base64))],
     obstacle && notice("warn", "You cannot approve it now.", sentence(obstacle)),
-    stepButtons(visit.about, steps.filter(({ allowed }) => allowed), (_, form) => ({ form: details.commitment ? form : { ...form, fields: [] }, given: { id, version } })),
+    stepButtons(visit.about, steps.filter(({ allowed }) => allowed), (_, form) => ({ form: details.commitment || details.issued ? form : { ...form, fields: [] }, given: { id, version } })),
   );
 }

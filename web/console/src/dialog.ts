@@ -1,7 +1,7 @@
 // A dialog lies outside the page's live part, so that a redraw cannot move another document under the pointer.
 import { get, type Roster } from "./api";
 import { button, type Content, explain, fill, form, h, markFocus, quiet } from "./dom";
-import type { Field } from "./fields";
+import { type Field, readAll } from "./fields";
 
 export class Dialog {
   readonly element: HTMLDialogElement;
@@ -56,11 +56,11 @@ export class Dialog {
   private pointToButtons(escape: Event): void {
     if (!this.insists) return;
     escape.preventDefault();
-    this.body.querySelector("button")?.focus();
+    this.body.querySelector<HTMLElement>(".closer")?.focus();
   }
 
   closer(label: string): HTMLButtonElement {
-    return button(label, "", () => this.element.close());
+    return button(label, "closer", () => this.element.close());
   }
 
   /** ask shows a form, and gives its values to use. If that fails, the form stays as it was filled in, and says why. */
@@ -76,7 +76,7 @@ export class Dialog {
       busy = true;
       fill(trouble, quiet("Asking the gateway…"));
       try {
-        await use(Object.assign({}, ...(await Promise.all(controls.map((control) => control.read())))), () => this.show(sheet));
+        await use(await readAll(controls), () => this.show(sheet));
         fill(trouble);
       } catch (error) {
         fill(trouble, explain(error, new Map(controls.map(({ name, label }) => [name, label]))));

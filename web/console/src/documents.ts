@@ -2,11 +2,11 @@ import type { BillAtPosition, CreditAtPosition, Drawing, DrawingPage, RecordAtPo
 import { Failure, get } from "./api";
 import { waitingFor, waitingNotice } from "./approvals";
 import { address, button, card, type Content, facts, form, h, notice, quiet, table } from "./dom";
-import { possessionForm, reissueForm } from "./events";
+import { keptForm, paidBillForm, possessionForm, reissueForm } from "./events";
 import { checkDocument } from "./evidence";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
-import { creditBadge, drawingState, stateBadge } from "./standing";
+import { clockWarning, creditBadge, drawingState, stateBadge } from "./standing";
 import { barredSteps, loadSteps, stepButtons } from "./steps";
 import { historyLoader, timeline } from "./timeline";
 import { bytesOf, count, percent, plural, textOf } from "./words";
@@ -89,10 +89,12 @@ const basis = (step: Step, { id, version }: { id: string; version: number }) => 
 function billCard({ about }: Visit, bill: BillAtPosition, steps: Step[]): Content {
   const reissue = { form: reissueForm, given: { number: bill.id.slice(bill.id.indexOf("/") + 1), version: bill.version } };
   const titleStays = (step: Step) => step.event === "bill.take" && bill.endorsee && !bill.offer?.endorse;
-  const usual = (step: Step) => ({ ...basis(step, bill), form: titleStays(step) ? possessionForm : undefined });
+  const voidsPaidBill = (step: Step) => step.event === "bill.accept" && bill.state === "surrendered-for-amendment" && !!bill.paid?.length;
+  const usual = (step: Step) => ({ ...basis(step, bill), form: titleStays(step) ? possessionForm : voidsPaidBill(step) ? paidBillForm : undefined });
   return card(
     "",
     heading("bill", bill.id, stateBadge(bill.state)),
+    clockWarning(bill.clocks_disagree),
     facts({ ...billFacts(bill, bill.offer_lapsed), Version: count(bill.version) }),
     h("div", "row spread", commitment(bill.commitment), button("Check a document", "small", () => checkDocument(bill.id))),
     stepButtons(about, steps, (step) => (step.event === "bill.issue" ? reissue : usual(step))),
@@ -105,6 +107,7 @@ function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): 
   return card(
     "",
     heading("credit", credit.id, creditBadge(credit.state, credit.expired)),
+    clockWarning(credit.clocks_disagree),
     pending && notice("warn", pending, [...terms, "Until it takes effect, the terms below bind."].join(" ")),
     facts({ ...creditFacts(credit, credit.expired), Version: count(credit.version) }),
     commitment(credit.commitment),
@@ -116,8 +119,10 @@ function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): 
 function drawingsCard(visit: Visit, drawings: (Drawing & { steps: Step[] })[], next?: string): Content {
   const none = emptyPage(visit, "after", next);
   if (drawings.length === 0) return none && card("Drawings", quiet(none), pager(visit, "after", next));
-  const stepsOf = ({ credit: id, drawing, steps }: (typeof drawings)[0]) =>
-    h("div", { class: "under", "data-key": drawing }, stepButtons(visit.about, steps, () => ({ given: { id, drawing } }), "small"));
+  const stepsOf = ({ credit: id, drawing, kept_by, steps }: (typeof drawings)[0]) => {
+    const tailor = ({ event }: Step) => ({ given: { id, drawing }, form: kept_by && event === "credit.reimburse" ? keptForm : undefined });
+    return h("div", { class: "under", "data-key": drawing }, stepButtons(visit.about, steps, tailor, "small"));
+  };
   const rows = table(drawings, [
     ["Drawing", (drawing) => [drawing.drawing, quiet(`by ${drawing.presenter}`)]],
     ["State", (drawing) => [drawingState(drawing), stepsOf(drawing)]],

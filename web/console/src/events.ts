@@ -1,6 +1,9 @@
-// What each event is called, and what its form asks for. Whether it is allowed, and what it would do, is for the gateway to say.
+// The form of each event. The gateway lists the events and their inputs, and this file only adds better words for some.
+// Whether an event is allowed, and what it would do, is for the gateway to say.
 import type * as api from "./api";
-import { either, type Field, file, lines, member, party, text, tick } from "./fields";
+import { get } from "./api";
+import { either, type Field, file, files, lines, member, mergedBills, namedFile, newBills, party, text, tick } from "./fields";
+import { stateName } from "./words";
 
 export interface EventForm {
   label: string;
@@ -14,6 +17,7 @@ const asks = <Body>(label: string, ...fields: Field<keyof Body | "ref">[]): Even
 
 const required = true;
 const fromDocument = "unless a DCSA file says";
+const fromMessage = "unless an MT700 says";
 const staysHere = "It goes only to your own gateway. The ledger gets a commitment to it.";
 const day = { type: "date" };
 const decimal = { inputmode: "decimal" };
@@ -21,31 +25,47 @@ const decimal = { inputmode: "decimal" };
 const amount = (label: string, hint: string) => [
   text("amount", label, { hint: `${hint} Write it like 74115.50.` }, decimal),
   text("original", "The credit's original amount", { hint: "It goes with the amount above. The ledger learns only the ratio of the two." }, decimal),
+  namedFile("original_from", "Or its MT700, to read that amount from"),
   text("percent", "Or a percentage of the original amount", {}, decimal),
 ];
 
 const billFile = file("The bill's document", { required, hint: staysHere });
-const billTerms = [
-  party("holder", "First holder", { need: fromDocument }),
+const titleTerms = [
   party("endorsee", "Title", { need: "unless a DCSA file names a member", hint: "The endorsee, or the consignee of a straight bill.", orBlank: true }),
   tick("straight", "Straight: it cannot be endorsed"),
 ];
+const billTerms = [party("holder", "First holder", { need: fromDocument }), ...titleTerms];
+const billNumber = text("number", "Number", { need: fromDocument });
 
 export const reissueForm = asks<api.NewBill>("Issue it again", billFile, ...billTerms);
 
 /** possessionForm is for an offer that leaves the title with the party that the bill names. */
 export const possessionForm = asks<api.Taking>("Take the offer", tick("possession_only", "Possession only: take it even if the title is another's, so that we cannot surrender it"));
 
-/** The forms, in the order of their buttons. */
-export const eventForms: Record<string, EventForm> = {
-  "bill.issue": asks<api.NewBill>("Issue a bill", billFile, text("number", "Number", { need: fromDocument }), ...billTerms),
+/** paidBillForm is for the amendment of a bill that a credit has paid for. */
+export const paidBillForm = asks<api.Acceptance>(
+  "Accept the surrender",
+  tick("keeps_number", 'A credit has paid for this bill, and we will issue it again under the same number. For new numbers we would use "Split, merge or switch"'),
+);
+
+/** keptForm is for a drawing whose bills another bank has kept. */
+export const keptForm = asks<api.Reimbursement>("Reimburse", tick("without_bills", "Reimburse although the bills have been kept, so that we do not get them"));
+
+/** What is left out here comes from the gateway. Buttons are in this order, after those of the events that are not listed. */
+const wordings: Record<string, Partial<EventForm>> = {
+  "bill.issue": asks<api.NewBill>("Issue a bill", billFile, billNumber, ...billTerms),
   "bill.take": asks("Take the offer"),
-  "bill.decline": asks("Decline the offer"),
-  "bill.paid": { ...asks("We have been paid"), caution: "The ledger cannot see the money. Sign only once it has arrived." },
-  "bill.retract": asks("Retract the offer"),
-  "bill.unwind": { ...asks("Unwind the offer"), caution: "You cannot take this back. A buyer should never pay after it." },
+  "bill.decline": { label: "Decline the offer" },
+  "bill.paid": { label: "We have been paid", caution: "The ledger cannot see the money. Sign only once it has arrived." },
+  "bill.retract": { label: "Retract the offer" },
+  "bill.unwind": { label: "Unwind the offer", caution: "You cannot take this back. A buyer should never pay after it." },
   "bill.accept": asks("Accept the surrender"),
-  "bill.reject": asks("Reject the surrender"),
+  "bill.reject": { label: "Reject the surrender" },
+  "bill.replace": asks<api.Replacement>(
+    "Split, merge or switch",
+    mergedBills("Other bills that end with it", { hint: "For a merge. One on each line, as carrier/number." }),
+    newBills([billFile, billNumber, ...titleTerms]),
+  ),
   "bill.offer": asks<api.NewOffer>(
     "Offer",
     party("to", "Recipient", { required }),
@@ -61,61 +81,82 @@ export const eventForms: Record<string, EventForm> = {
     tick("named", "To that party alone, and not to its order"),
     party("holder", "Also transfer it to"),
   ),
-  "bill.pledge": asks("Pledge"),
+  "bill.pledge": { label: "Pledge" },
   "bill.release": asks<api.Release>("Release the pledge", party("to", "Also transfer it to")),
   "bill.surrender": asks<api.Surrender>("Surrender", either("for_amendment", "Purpose", "For delivery", "For amendment")),
-  "bill.surrender-for-paper": asks("Switch to paper"),
+  "bill.surrender-for-paper": { label: "Switch to paper" },
+  "bill.return": { label: "Hand it back" },
   "bill.note": asks<api.Note>("Add a note", file("The note's document", { required })),
   "bill.certify": asks<api.Certification>("Certify", text("ref", "Reference", { hint: "The one that a port terminal or other reader has asked for." }, { pattern: "[ -~]*" })),
 
   "credit.issue": asks<api.NewCredit>(
     "Issue a credit",
     file("The credit's terms", { required, hint: staysHere }),
-    text("number", "Number", { required }),
+    text("number", "Number", { need: fromMessage }),
     party("beneficiary", "Beneficiary", { required }),
     member("nominated", "Nominated bank"),
     member("advising", "Advising bank, if another"),
     member("confirming", "Bank that is asked to confirm"),
-    text("expiry", "Last day, in UTC", { required }, day),
+    text("expiry", "Last day, in UTC", { need: fromMessage }, day),
     text("tolerance", "Tolerance, in percent", {}, decimal),
   ),
-  "credit.advise": asks("Advise"),
-  "credit.confirm": asks("Confirm"),
-  "credit.accept": asks("Accept the change"),
-  "credit.reject": asks("Reject the change"),
+  "credit.accept": { label: "Accept the change" },
+  "credit.reject": { label: "Reject the change" },
   "credit.present": asks<api.Presentation>(
     "Present a drawing",
     ...amount("Amount drawn", "Give this or a percentage."),
     lines("bills", "Bills", { hint: "One on each line, as carrier/number." }),
     text("drawing", "The drawing's number"),
-    file("The other documents, such as the invoice"),
+    files("The other documents, such as the invoice", { hint: "Choose them all at once. The receipt verifies with each alone." }),
   ),
   "credit.amend": asks<api.NewTerms>(
     "Amend",
-    file("The new terms", { required }),
+    file("The new terms", { required, hint: "An MT707 supplies the terms below, all but the original amount." }),
     text("expiry", "New last day, in UTC", {}, day),
     ...amount("New amount", "Leave it empty if it stays."),
     text("tolerance", "Tolerance of the new amount, in percent", {}, decimal),
   ),
-  "credit.cancel": asks("Propose to cancel"),
-  "credit.close": asks("Close the credit"),
+  "credit.cancel": { label: "Propose to cancel" },
+  "credit.close": { label: "Close the credit" },
   "credit.note": asks<api.Note>("Add a note", file("The note's document", { required })),
   "credit.honour": asks<api.Honour>("Honour", ...amount("The invoice's amount", "The honour is then refused unless the drawing is for that much.")),
   "credit.refuse": asks<api.Refusal>("Refuse", file("Your notice of refusal")),
-  "credit.withdraw": asks("Withdraw"),
-  "credit.settle": asks("Settle"),
-  "credit.reimburse": asks("Reimburse"),
+  "credit.reimburse": { ...asks("Reimburse"), caution: "Save this before you pay. Until it is saved, the bank that holds the bills may be able to keep them." },
+  "credit.keep": { label: "Keep the bills" },
   "credit.dispute": asks<api.Refusal>("Dispute", file("Your notice")),
 
-  "instruction.approve": asks<api.InstructionApproval>("Approve", file("Your copy of the document", { hint: "The write is then approved only if it commits to this very document." })),
-  "instruction.cancel": asks("Cancel the instruction"),
-  "instruction.renew": asks("File it again under my key"),
+  "instruction.approve": asks<api.InstructionApproval>("Approve", files("Your copy of the document", { hint: "The write is then approved only if it commits to this very document. If it has several, choose them all." })),
+  "instruction.cancel": { label: "Cancel the instruction" },
+  "instruction.renew": { label: "File it again under my key" },
 };
+
+const fieldsByType: Record<api.FormInput["type"], (name: string, label: string, wording: { hint: string; required: boolean }) => Field<unknown>> = {
+  text,
+  party,
+  flag: tick,
+  list: lines,
+  file: namedFile,
+  files: (_, label, wording) => files(label, wording),
+  number: (name, label, wording) => text(name, label, wording, { type: "number" }),
+};
+
+/** eventForms has a form for each of the gateway's events, in the order of their buttons, once loadForms has returned. */
+export const eventForms = new Map<string, EventForm>();
+
+export async function loadForms(): Promise<void> {
+  const { forms } = await get<api.Forms>("forms");
+  const place = ({ event }: api.Form) => Object.keys(wordings).indexOf(event);
+  eventForms.clear();
+  for (const { event, inputs } of (forms ?? []).toSorted((a, b) => place(a) - place(b))) {
+    const fields = (inputs ?? []).map(({ name, type, required, help }) => fieldsByType[type](name, stateName(name.replaceAll("_", " ")), { hint: help, required }));
+    eventForms.set(event, { label: stateName(event.split(".")[1] ?? ""), fields, ...wordings[event] });
+  }
+}
 
 const groups: Record<string, string> = { all: "Everything", bill: "Every step of a bill", credit: "Every step of a credit", record: "Every write of a record", "record.put": "Write a record" };
 
 /** eventName words an event, or a group of them, that a control or a limit names. */
 export function eventName(name: string): string {
-  const label = eventForms[name]?.label;
+  const label = eventForms.get(name)?.label;
   return groups[name] ?? (label ? `${label} (${name.split(".")[0]})` : name);
 }

@@ -1,8 +1,8 @@
 // What ties a document's content to the ledger: the receipt that has its salt, and a bill's dossier.
-import { type CheckedBill, type Event, post, type Receipt } from "./api";
+import { type CheckedBill, type Event, type IssuedReceipt, type NamedFile, post, type Receipt } from "./api";
 import { Dialog } from "./dialog";
 import { button, type Content, download, explain, facts, fill, h, notice } from "./dom";
-import { file, receiptFile } from "./fields";
+import { file, files, receiptFile } from "./fields";
 import { billFacts, documentLink } from "./particulars";
 import { stateBadge } from "./standing";
 import { moment, stateName } from "./words";
@@ -10,16 +10,22 @@ import { moment, stateName } from "./words";
 export const saltAdvice = () =>
   notice("info", "Keep this receipt with the document.", "It holds the salt, without which nobody can check the document. Give it only to those who may read that.");
 
-const dossierName = (id: string) => `dossier-${id.replace(/[^\w-]/g, "-")}.json`;
+const fileName = (kind: string, id: string) => `${kind}-${id.replace(/[^\w-]/g, "-")}.json`;
 
 export function dossierButton(id: string, parts: object): Content {
   const trouble = h("div", { class: "stack whole", role: "alert" });
   const pack = () =>
     post("bills/dossier", parts).then(
-      (dossier) => (fill(trouble), download(dossierName(id), dossier)),
+      (dossier) => (fill(trouble), download(fileName("dossier", id), dossier)),
       (error: unknown) => fill(trouble, explain(error)),
     );
   return [button("Download the dossier", "", pack), trouble];
+}
+
+/** newBillRow offers the evidence of one new bill of a replacement. Each has a salt, and so a receipt, of its own. */
+export function newBillRow({ id, receipt }: IssuedReceipt, file?: NamedFile): Content {
+  const save = button("Download its receipt", "", () => download(fileName("receipt", id), receipt));
+  return h("div", { class: "row", role: "group", "aria-label": id }, h("span", "grow", documentLink("bill", id)), save, file && dossierButton(id, { file, receipt }));
 }
 
 const documentFields = [file("The dossier, or the document", { required: true }), receiptFile("The receipt of its issue", { hint: "A dossier needs none." })];
@@ -29,7 +35,7 @@ export function certifiedDossierButton(id: string, certification: number): Conte
   return button("Make a dossier with it…", "", () => {
     const dialog = new Dialog(`Make a certified dossier: ${id}`);
     void dialog.ask(documentFields, "Download the dossier", async (parts) => {
-      download(dossierName(id), await post("bills/dossier", { ...parts, certification }));
+      download(fileName("dossier", id), await post("bills/dossier", { ...parts, certification }));
       dialog.element.close();
     });
   });
@@ -56,9 +62,10 @@ export function checkDocument(id: string): void {
 /** recoverSalt fetches the receipt of one of the member's own events again, with the salt of its document. */
 export function recoverSalt({ position, kind, event, details }: Event): void {
   const dialog = new Dialog("Get the receipt with its salt");
-  void dialog.ask([file("The event's document", { required: true, hint: "The salt follows from it, and from your member's secret." })], "Get the receipt", async (values) => {
+  void dialog.ask([files("The event's document", { required: true, hint: "The salt follows from it, and from your member's secret. Of a presentation, choose all its files, and of a replacement, one new bill's." })], "Get the receipt", async (values) => {
     const receipt = await post<Receipt>("proofs/salted", { ...values, position });
     const save = button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt));
-    dialog.show(saltAdvice(), h("div", "row", dialog.closer("Close"), save, kind === "bill" && event === "issue" && dossierButton(details?.document ?? "", { ...values, receipt })));
+    const bill = event === "replace" ? `successor of ${details?.document}` : kind === "bill" && event === "issue" && details?.document;
+    dialog.show(saltAdvice(), h("div", "row", dialog.closer("Close"), save, bill && dossierButton(bill, { ...values, receipt })));
   });
 }

@@ -1,6 +1,6 @@
 // The fields of a form. Each gives its part of a request's body. None judges what is typed: the gateway does.
-import { type Member, Unsendable } from "./api";
-import { type Content, h } from "./dom";
+import { type Bill, get, type Member, Unsendable } from "./api";
+import { button, type Content, h } from "./dom";
 
 export interface Control {
   name: string;
@@ -29,7 +29,8 @@ const unlessEmpty = (name: string, value: string, unit = "") => (value === "" ? 
 export function text<const Name extends string>(name: Name, label: string, wording: Wording & { unit?: string } = {}, attributes: Record<string, string> = {}): Field<Name> {
   return () => {
     const input = h("input", { spellcheck: "false", autocomplete: "off", ...attributes });
-    return { name, label, content: labelled(label, input, wording), read: () => unlessEmpty(name, input.value.trim(), wording.unit) };
+    const read = () => (input.type === "number" && input.value && !wording.unit ? { [name]: input.valueAsNumber } : unlessEmpty(name, input.value.trim(), wording.unit));
+    return { name, label, content: labelled(label, input, wording), read };
   };
 }
 
@@ -37,6 +38,19 @@ export function lines<const Name extends string>(name: Name, label: string, word
   return () => {
     const area = h("textarea", { rows: "3", spellcheck: "false" });
     return { name, label, content: labelled(label, area, wording), read: () => ({ [name]: area.value.split("\n").map((line) => line.trim()).filter(Boolean) }) };
+  };
+}
+
+/** mergedBills holds each bill to the version that it has when the form is read, which is the one that the preview shows. */
+export function mergedBills(label: string, wording: Wording): Field<"merge" | "merge_versions"> {
+  return (members) => {
+    const typed = lines("merge", label, wording)(members);
+    async function read(): Promise<object> {
+      const { merge } = typed.read() as { merge: string[] };
+      const bills = await Promise.all(merge.map((id) => get<Bill>("bills/show", { id })));
+      return { merge: bills.map(({ id }) => id), merge_versions: bills.map(({ version }) => version) };
+    }
+    return { ...typed, read };
   };
 }
 
@@ -83,13 +97,14 @@ export function party<const Name extends string>(name: Name, label: string, word
 
 const maxFileMiB = 64;
 
-function chosenFile(name: string, label: string, wording: Wording, convert: (file: File) => Promise<object>): Control {
-  const input = h("input", { type: "file" });
+function chosenFiles(name: string, label: string, wording: Wording & { several?: boolean }, convert: (files: File[]) => Promise<object>): Control {
+  const input = h("input", { type: "file", multiple: wording.several ? "multiple" : "" });
   async function read(): Promise<object> {
-    const file = input.files?.[0];
-    if (!file) return {};
-    if (file.size > maxFileMiB * 2 ** 20) throw new Unsendable(`${file.name} is larger than the limit of ${maxFileMiB} MiB.`);
-    return convert(file).catch((cause: Error) => Promise.reject(new Unsendable(`${file.name} cannot be read (${cause.message}). Choose the file again.`)));
+    const files = Array.from(input.files ?? []);
+    const names = files.map((file) => file.name).join(" with ");
+    if (files.length === 0) return {};
+    if (files.reduce((bytes, { size }) => bytes + size, 0) > maxFileMiB * 2 ** 20) throw new Unsendable(`${names} is larger than the limit of ${maxFileMiB} MiB.`);
+    return convert(files).catch((cause: Error) => Promise.reject(new Unsendable(`${names} cannot be read (${cause.message}). Choose the file again.`)));
   }
   return { name, label, content: labelled(label, input, wording), read };
 }
@@ -103,11 +118,49 @@ function base64Of(file: File): Promise<string> {
   });
 }
 
-/** file sends a document's own bytes, which the browser never interprets. */
-export function file(label: string, wording: Wording = {}): Field<"file"> {
-  return () => chosenFile("file", label, wording, async (chosen) => ({ file: { name: chosen.name, base64: await base64Of(chosen) } }));
+/** A document is sent as its own bytes, which the browser never interprets. */
+const encoded = async (file: File) => ({ name: file.name, base64: await base64Of(file) });
+
+export function namedFile<const Name extends string>(name: Name, label: string, wording: Wording = {}): Field<Name> {
+  return () => chosenFiles(name, label, wording, async ([chosen]) => ({ [name]: await encoded(chosen!) }));
+}
+
+export const file = (label: string, wording?: Wording) => namedFile("file", label, wording);
+
+/** files takes one document or several. */
+export function files(label: string, wording: Wording = {}): Field<"file" | "files"> {
+  const convert = async (chosen: File[]) => {
+    const all = await Promise.all(chosen.map(encoded));
+    return all.length === 1 ? { file: all[0] } : { files: all };
+  };
+  return () => chosenFiles("files", label, { ...wording, several: true }, convert);
 }
 
 export function receiptFile(label: string, wording: Wording): Field<"receipt"> {
-  return () => chosenFile("receipt", label, wording, async (chosen) => ({ receipt: JSON.parse(await chosen.text()) as unknown }));
+  return () => chosenFiles("receipt", label, wording, async ([chosen]) => ({ receipt: JSON.parse(await chosen!.text()) as unknown }));
+}
+
+/** readAll joins what the controls give. */
+export async function readAll(controls: Control[]): Promise<Record<string, unknown>> {
+  return Object.assign({}, ...(await Promise.all(controls.map((control) => control.read())))) as Record<string, unknown>;
+}
+
+/** newBills asks for a file and some terms of each of any number of bills. */
+export function newBills(fields: Field<unknown>[]): Field<"files" | "bills"> {
+  return (members) => {
+    const [groups, sheets] = [new Set<Control[]>(), h("div", "stack")];
+    function add(): void {
+      const controls = fields.map((field) => field(members));
+      const remove = groups.size > 0 && button("Remove this bill", "small", () => (groups.delete(controls), sheet.remove()));
+      const sheet = h("fieldset", "stack", h("legend", "", "New bill"), controls.map(({ content }) => content), remove && h("div", "row", remove));
+      groups.add(controls);
+      sheets.append(sheet);
+    }
+    async function read(): Promise<object> {
+      const bills = await Promise.all([...groups].map(readAll));
+      return { files: bills.map(({ file }) => file), bills: bills.map(({ file: _, ...terms }) => terms) };
+    }
+    add();
+    return { name: "bills", label: "New bill", content: [sheets, h("div", "row", button("Add another new bill", "", add))], read };
+  };
 }

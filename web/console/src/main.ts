@@ -3,6 +3,7 @@ import { type About, Failure, get, session } from "./api";
 import { approvalPage, approvalsPage } from "./approvals";
 import { documentPage } from "./documents";
 import { address, button, card, type Content, download, explain, fill, form, h, notice, quiet } from "./dom";
+import { loadForms } from "./events";
 import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
@@ -82,7 +83,9 @@ function showSignIn(trouble?: Content): void {
 
 async function enter(): Promise<void> {
   try {
-    showConsole(await get<About>("status/about"));
+    const about = await get<About>("status/about");
+    await loadForms();
+    showConsole(about);
   } catch (error) {
     const wrong = error instanceof Failure && error.problem.status === 401;
     showSignIn(wrong ? notice("bad", "That is not one of this gateway's tokens.") : explain(error));

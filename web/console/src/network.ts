@@ -58,6 +58,7 @@ function summary(status: Status, nodes: NodeStatus[], unsigning?: string): Conte
   const voters = nodes.filter((node) => node.role === "voter");
   const working = voters.filter((node) => node.signs).length;
   const answering = voters.filter((node) => node.up).length;
+  const { copies, disks } = status.history;
   const waiting = nodes.find((node) => node.name === status.leader)?.waiting;
   const figures = facts({
     Leader: status.leader || "None in reach",
@@ -65,7 +66,7 @@ function summary(status: Status, nodes: NodeStatus[], unsigning?: string): Conte
     "Voters that answer": status.margin < 0 && `${answering} of ${voters.length}`,
     "Voters at work": status.margin >= 0 && `${working} of ${voters.length}`,
     // A voter that does not answer may well have its copy.
-    "Copies of the history": answering === 0 ? unknown : `${answering < voters.length ? "At least " : ""}${status.history.copies} of ${status.history.voters}`,
+    "Copies of the history": answering === 0 ? unknown : `${answering < voters.length ? "At least " : ""}${disks} of ${status.history.voters}${copies > disks ? ", and buckets" : ""}`,
     "Safe if one member lies": status.protection_unknown ? unknown : status.bears_dishonest_member ? "Yes" : "No",
     Entries: status.leader ? count(status.commit) : status.commit > 0 ? `At least ${count(status.commit)}` : unknown,
     Term: status.term ? count(status.term) : unknown,

@@ -1,13 +1,13 @@
 // One write's way from its form, through its preview and its signature, to its receipt.
-import { type About, Failure, post, type Preview, type Saved, session } from "./api";
+import { type About, Failure, filesOf, post, type Preview, type Saved, session } from "./api";
 import { Dialog } from "./dialog";
 import { address, button, type Content, download, explain, h, link, notice, quiet } from "./dom";
 import { effects } from "./effects";
 import { type EventForm, eventForms } from "./events";
-import { certifiedDossierButton, dossierButton, saltAdvice } from "./evidence";
+import { certifiedDossierButton, dossierButton, newBillRow, saltAdvice } from "./evidence";
 import { Rivals } from "./tabs";
 import { forget, keep, senderOf, type Write } from "./unfinished";
-import { count, moment, sentence } from "./words";
+import { count, moment, plural, sentence } from "./words";
 
 const randomText = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 const buttons = (...content: Content[]) => h("div", "row", content);
@@ -72,17 +72,19 @@ export class Signing {
     if (!dialog.element.open) return;
     if (preview.duplicate) return this.send(preview);
     const { bills, expiry } = preview.details;
-    if (write.body.bills && bills) { // so that the bills which are presented are those that were shown
+    if (write.path === "credits/present" && bills) { // so that the bills which are presented are those that were shown
       Object.assign(write.body, { bills: bills.map(({ id }) => id), bill_versions: bills.map(({ version }) => version) });
     }
+    const files = filesOf(write.body).map(({ name }) => name);
     // The member may lift its demand at any time, and the clerk agrees only to file the write.
     if (preview.needs_approval) write.body.for_approval = true;
-    const caution = eventForms[preview.event]?.caution;
+    const caution = eventForms.get(preview.event)?.caution;
     dialog.show(
       this.earlier(),
       this.stored && notice("warn", "You sent this before, and it is not saved so far.", "Sending it again is safe: it is saved once."),
       this.description(),
       preview.needs_approval && notice("info", "It needs a second key.", "Signing only files it. Nothing below happens until a colleague approves it."),
+      files.length > 0 && h("p", "", `With ${plural(files.length, "file")}: ${files.join(", ")}.`),
       effects(preview),
       !!expiry && expiry < Date.now() && notice("warn", "Its last day is past.", `Under these terms the credit expired on ${moment(expiry)}.`),
       caution && notice("warn", "Caution.", caution),
@@ -137,6 +139,7 @@ export class Signing {
     const { position, receipt, duplicate, id = "" } = saved;
     const kind = event.split(".")[0] ?? "";
     const hasPage = (kind === "bill" || kind === "credit") && this.write.body.id !== id;
+    const newBills = saved.issued?.filter((bill) => bill.receipt?.salt) ?? [];
     const certifies = event === "bill.certify";
     this.dialog.conclude(
       this.forget,
@@ -148,10 +151,11 @@ export class Signing {
       saved.void && notice("bad", "This bill has been voided since.", "It stays void."),
       saved.late && notice("warn", "The drawing was presented after the credit's expiry."),
       h("p", "lead", sentence(saved.description ?? "")),
-      receipt.salt && saltAdvice(),
+      (receipt.salt || newBills.length > 0) && saltAdvice(),
+      newBills.map((bill, index) => newBillRow(bill, this.write.path === "bills/replace" ? filesOf(this.write.body)[index] : undefined)),
       buttons(
         this.dialog.closer("Close"),
-        button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt)),
+        newBills.length === 0 && button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt)),
         event === "bill.issue" && receipt.salt && dossierButton(id, { file: this.write.body.file, receipt }),
         certifies && saved.claim && certifiedDossierButton(id, position),
         hasPage && link(address("document", { kind, id }), `Open the ${kind}`),
@@ -164,7 +168,7 @@ export class Signing {
     const problem = error instanceof Failure ? error.problem : undefined;
     const [cause, close] = [[this.earlier(), explain(error)], dialog.closer("Close")];
     if (problem?.rule === "awaiting-approval") {
-      if (!("file" in write.body)) return dialog.conclude(this.forget, cause, this.description(), buttons(close));
+      if (filesOf(write.body).length === 0) return dialog.conclude(this.forget, cause, this.description(), buttons(close));
       const collect = quiet("This browser keeps the write and its document, so that you can collect the receipt with its salt afterwards.");
       const keepAsFiled = () => void Promise.allSettled([keep({ ...write, instruction: problem.instruction })]); // one that stays unmarked is only asked about again
       return dialog.conclude(keepAsFiled, cause, this.description(), collect, buttons(close, this.forgetter()));

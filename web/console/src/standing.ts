@@ -1,6 +1,6 @@
 // How a bill, credit or drawing stands, in the same words on every page.
 import type { Bill, Credit, Drawing, Item, Step } from "./api";
-import { badge, type Content, h, quiet, type Tone } from "./dom";
+import { badge, type Content, h, notice, quiet, type Tone } from "./dom";
 import { moment, stateName } from "./words";
 
 const tones: Record<string, Tone> = { active: "fine", open: "fine", honoured: "fine", approved: "fine", presented: "info", waiting: "info", refused: "bad", void: "bad" };
@@ -9,6 +9,10 @@ export const stateBadge = (state: string) => badge(tones[state] ?? (state.starts
 
 /** creditBadge does not call a credit open once it has expired, as it stays until its issuer closes it. */
 export const creditBadge = (state: string, expired?: boolean) => (state === "open" && expired ? badge("warn", "Expired") : stateBadge(state));
+
+/** clockWarning goes beside an expiry or a lapse that the clocks do not agree on. */
+export const clockWarning = (disagree?: boolean) =>
+  disagree && notice("warn", "The clocks disagree.", "Ledger time and another clock give different answers on whether this deadline has passed. Do not pay on either.");
 
 /** offerOf tells of a bill's offer, such as "to bank2 against payment, until …". */
 export function offerOf({ offer }: Bill, lapsed?: boolean): string | undefined {
@@ -25,6 +29,13 @@ const issuerOf = (drawing: Drawing) => drawing.credit.split("/")[0] ?? "";
 // A refusal under version 1 of the rules names no bank, and leaves no answer owing.
 const issuerOwes = (drawing: Drawing) => drawing.state === "refused" && !!drawing.refused_by?.length && !drawing.refused_by.includes(issuerOf(drawing));
 
+function whereBillsAre(drawing: Drawing): Content {
+  const { held_by, kept_by, keep_after, disputed_by } = drawing;
+  if (kept_by) return h("p", "", badge("bad", `Bills kept by ${kept_by}`));
+  const when = disputed_by?.includes(issuerOf(drawing)) ? "now" : `after ${moment(keep_after ?? 0)}`;
+  return held_by && quiet(`Its bills are locked at ${held_by} until the issuer reimburses. That bank may keep them ${when}.`);
+}
+
 export function drawingState(drawing: Drawing): Content {
   const { state, payer, refused_by, disputed_by, reimbursed_by } = drawing;
   const contested = issuerOwes(drawing) || !!disputed_by?.length;
@@ -34,7 +45,7 @@ export function drawingState(drawing: Drawing): Content {
     !!disputed_by?.length && badge("bad", `Disputed${by(disputed_by)}`),
     !!reimbursed_by?.length && badge("fine", `Reimbursed${by(reimbursed_by)}`),
   ];
-  return [badges.map((one) => one && h("p", "", one)), issuerOwes(drawing) && quiet("The issuer has yet to answer"), marks && quiet(marks)];
+  return [badges.map((one) => one && h("p", "", one)), whereBillsAre(drawing), issuerOwes(drawing) && quiet("The issuer has yet to answer"), marks && quiet(marks)];
 }
 
 /** Duty is a step that is awaited, in words. If the rules bar its event, their reason is shown in its place. */
@@ -54,7 +65,7 @@ export function awaited(item: Item, member: string, judged: Step[], under?: Cred
   const dutiesOf = (name: string): Duty[] => {
     if (item.credit) return creditDuties(item.credit, !!item.expired, name);
     if (!item.drawing) return [[billStep(item, name)]];
-    return under ? [drawingDuty(item.drawing, under, name)] : [];
+    return under ? drawingDuties(item.drawing, under, name) : [];
   };
   const inWords = (name: string, [words, event]: Duty) => {
     const { reason, rule = "" } = judged.find((step) => step.event === event && (step.for ?? member) === name) ?? {};
@@ -66,8 +77,9 @@ export function awaited(item: Item, member: string, judged: Step[], under?: Cred
   return steps.length === 0 && item.expired ? ["Nothing, unless it is extended"] : steps;
 }
 
-function billStep({ bill, offer_lapsed }: Item, name: string): string {
+function billStep({ bill, offer_lapsed, clocks_disagree }: Item, name: string): string {
   if (!bill?.offer) return "Accept or reject its surrender";
+  if (clocks_disagree) return "Wait until the clocks agree on its offer";
   const asHolder = bill.offer.taken && memberOf(bill.holder) === name;
   if (offer_lapsed) return `Nothing, since its offer has lapsed. ${asHolder ? "Retract" : "Decline"} that to clear it from this list`;
   if (!bill.offer.taken) return "Take or decline it";
@@ -76,8 +88,17 @@ function billStep({ bill, offer_lapsed }: Item, name: string): string {
   return bill.offer.recipient_unwinds ? "Do not pay, since you have agreed to unwind the offer" : "Pay its holder, who must confirm that before the offer lapses";
 }
 
-function drawingDuty(drawing: Drawing, credit: Credit, bank: string): Duty {
-  if (drawing.state === "honoured") return ["Settle it"];
+function drawingDuties(drawing: Drawing, credit: Credit, bank: string): Duty[] {
+  const { payer, held_by, state, disputed_by } = drawing;
+  if (!payer) return [answerDuty(drawing, credit, bank)];
+  const duties: Duty[] = [];
+  if (state === "honoured" && bank === payer) duties.push(["Settle it"]);
+  if (held_by === bank && disputed_by?.includes(issuerOf(drawing))) duties.push(["Keep its bills, or wait for the issuer to reimburse"]);
+  if (held_by && held_by !== bank && bank !== payer) duties.push(["Reimburse it, which gives you its bills, or dispute it"]);
+  return duties;
+}
+
+function answerDuty(drawing: Drawing, credit: Credit, bank: string): Duty {
   const isBound = bank === issuerOf(drawing) || (bank === confirmerOf(credit) && !drawing.late);
   const owesAnswer = drawing.state === "presented" || (isBound && !!drawing.refused_by?.length && !drawing.refused_by.includes(bank));
   return owesAnswer ? ["Honour or refuse it", "credit.honour"] : ["Withdraw it, or wait for a bank to honour it"];

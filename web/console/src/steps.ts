@@ -17,7 +17,7 @@ type Tailor = (step: Step, form: EventForm) => { form?: EventForm; given: Record
 
 const labelOf = (form: EventForm, step: Step) => form.label + (step.for ? `, in the name of ${step.for}` : "");
 
-const withForms = (steps: Step[]) => Object.entries(eventForms).flatMap(([event, form]) => steps.filter((step) => step.event === event).map((step) => ({ step, form })));
+const withForms = (steps: Step[]) => [...eventForms].flatMap(([event, form]) => steps.filter((step) => step.event === event).map((step) => ({ step, form })));
 
 export function stepButtons(about: About, steps: Step[], tailor: Tailor, style = ""): Content {
   const offered = withForms(steps).map(({ step, form: usual }) => {

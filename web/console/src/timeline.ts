@@ -23,7 +23,7 @@ function ifLost(failure: unknown): "lost" {
 function entry(about: About, event: Event): Content {
   const { position, time, member, description, receipt, details } = event;
   const signers = receipt?.certificate.signers?.map((signer) => signer.node).join(", ");
-  const hasOurSalt = about.token === "write" && member === about.name && details?.commitment;
+  const hasOurSalt = about.token === "write" && member === about.name && (details?.commitment || details?.issued);
   return h(
     "li",
     { "data-key": String(position) },

@@ -3,7 +3,7 @@ import { firstWaiting, waitingNotice } from "./approvals";
 import { address, card, type Column, type Content, h, link, quiet, table } from "./dom";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink, titleOf } from "./particulars";
-import { awaited, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
+import { awaited, clockWarning, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
 import { askSteps, loadSteps, stepButtons } from "./steps";
 import { capital, moment, percent } from "./words";
 
@@ -35,7 +35,7 @@ type Row = Item & { judged: Step[] };
 
 /** judge asks the rules about the events for which an item can be awaited, although they forbid them. */
 function judge({ id, drawing, credit, for: leavers }: Item): Promise<Step[]> | Step[] {
-  if (drawing) return askSteps({ kind: "credit", id, drawing: drawing.drawing, event: "credit.honour" });
+  if (drawing && !drawing.payer) return askSteps({ kind: "credit", id, drawing: drawing.drawing, event: "credit.honour" });
   return credit && leavers ? askSteps({ kind: "credit", id }) : [];
 }
 
@@ -69,13 +69,13 @@ function columns<Listed extends Item>(heading: string, more: (item: Listed) => C
     ["Kind", (item) => capital(item.kind), "optional"],
     ["Document", (item) => documentLink(item.bill ? "bill" : "credit", item.id)],
     ["State", ({ bill, credit, drawing, expired }) => [bill && stateBadge(bill.state), credit && creditBadge(credit.state, expired), drawing && drawingState(drawing)]],
-    [heading, (item) => [particulars(item), more(item)], "half"],
+    [heading, (item) => [particulars(item), clockWarning(item.clocks_disagree), more(item)], "half"],
   ];
 }
 
 function particulars({ bill, credit, drawing, summary, offer_lapsed }: Item): string {
   const join = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join("; ");
-  if (bill) return join(`Held by ${bill.holder}`, titleOf(bill), bill.pledged && "pledged", bill.credit && `presented under ${bill.credit}`, bill.offer && `offered ${offerOf(bill, offer_lapsed)}`);
+  if (bill) return join(`Held by ${bill.holder}`, titleOf(bill), bill.pledged && "pledged", bill.credit && `locked under ${bill.credit}`, bill.offer && `offered ${offerOf(bill, offer_lapsed)}`);
   if (drawing) return `Drawing ${drawing.drawing} for ${percent(drawing.share)}, by ${drawing.presenter}`;
   if (!credit) return summary;
   const pending = credit.amendment && (credit.amendment.cancels ? "cancellation pending" : "amendment pending");

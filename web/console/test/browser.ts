@@ -77,17 +77,17 @@ export async function picture(page: Page, name: string): Promise<void> {
 export const at = (kind: string, id: string) => `#document?${new URLSearchParams({ kind, id })}`;
 export const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 
-/** fillIn gives each field, by the start of its label, a text, a choice, a file's path or a tick, and submits the form. */
+/** fillIn gives each field, by the start of its label, a text, a choice, files' paths on lines of their own, or a tick, and submits the form. */
 export async function fillIn(page: Page, values: Record<string, string>): Promise<void> {
   for (const [label, value] of Object.entries(values)) {
     const field = page.locator("dialog").getByLabel(new RegExp(`^${label}`)).first();
     const type = await field.evaluate((control: HTMLInputElement) => control.type);
-    await (type === "file" ? field.setInputFiles(value) : type === "checkbox" ? field.press("Space") : type === "select-one" ? field.selectOption(value) : field.fill(value));
+    await (type === "file" ? field.setInputFiles(value.split("\n")) : type === "checkbox" ? field.press("Space") : type === "select-one" ? field.selectOption(value) : field.fill(value));
   }
   await page.locator("dialog form button.primary").press("Enter");
 }
 
-/** dismiss closes the dialog with its first button, which Escape leads to if it does not close the dialog itself. */
+/** dismiss closes the dialog with its own button, which Escape leads to if it does not close the dialog itself. */
 export async function dismiss(page: Page): Promise<void> {
   await page.keyboard.press("Escape");
   if (await page.locator("dialog[open]").count()) await page.keyboard.press("Enter");

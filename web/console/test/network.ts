@@ -20,6 +20,7 @@ export interface Gateway {
 export class Network {
   readonly dir = mkdtempSync(join(tmpdir(), "tidewater-console-"));
   private readonly gateways: ChildProcess[] = [];
+  private readonly checkers = new Map<string, string>();
 
   constructor(nodes: number) {
     try {
@@ -44,7 +45,8 @@ export class Network {
   }
 
   async gateway(member: string, ...flags: string[]): Promise<Gateway> {
-    const args = ["gateway", "--as", this.path("members", member), "--listen", "127.0.0.1:0", "--json", ...flags];
+    const listen = flags.includes("--listen") ? [] : ["--listen", "127.0.0.1:0"];
+    const args = ["gateway", "--as", this.path("members", member), ...listen, "--json", ...flags];
     const child = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     this.gateways.push(child);
     const [line] = await once(createInterface(child.stdout), "line", { signal: AbortSignal.timeout(30_000) });
@@ -56,9 +58,12 @@ export class Network {
   /** secondKey has a member demand two keys for some events, and returns a named token that approves them. */
   secondKey(member: string, events: string): string {
     const profile = join(this.dir, `${member}-checker`);
-    this.as(member, "member", "key", "add", profile);
+    if (!this.checkers.has(member)) {
+      this.as(member, "member", "key", "add", profile);
+      this.checkers.set(member, this.as<{ token: string }>(member, "gateway", "token", "add", "checker", "--approves", "all", "--profile", profile).token);
+    }
     this.as(member, "member", "controls", "--needs-approval", events);
-    return this.as<{ token: string }>(member, "gateway", "token", "add", "checker", "--approves", "all", "--profile", profile).token;
+    return this.checkers.get(member)!;
   }
 
   leader(): string {

@@ -71,6 +71,14 @@ test("a buyer who has taken an offer is told to pay before it lapses", async () 
   const page = await signIn(await network.gateway("bank5"), undefined, "#work");
   assert.match(await awaiting(page), /BOUGHT[^]*taken, until[^]*Pay its holder/);
   await picture(page, "purchase");
+  // These nodes share one clock, so the test puts the word that clocks disagree into the gateway's answer.
+  await page.route(/lists\/purchases/, async (route) => {
+    const { items } = (await (await route.fetch()).json()) as { items: object[] };
+    await route.fulfill({ json: { items: items.map((item) => ({ ...item, clocks_disagree: true })) } });
+  });
+  await sees(page, "The clocks disagree.");
+  assert.doesNotMatch(await awaiting(page), /Pay its holder/);
+  await page.unrouteAll({ behavior: "wait" });
   network.as("bank5", "bill", "unwind", id);
   await sees(page, "Do not pay");
   network.as("bank2", "bill", "paid", id);

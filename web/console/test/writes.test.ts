@@ -4,7 +4,6 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
-import { eventForms } from "../src/events";
 import { at, dismiss, fillIn, follow, greenTexts, picture, press, reload, save, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
@@ -121,7 +120,7 @@ test("neither side of an offer leaves the title behind unasked", async () => {
 test("every step of a bill, each offered only where the ledger allows it", async () => {
   const id = issue(`<IMG SRC=X ONERROR=ALERT(1)>/"&`, "bank1");
   const [ship, one, two] = await Promise.all([clerk(carrier, at("bill", id)), clerk(issuer, at("bill", id)), clerk(bank, at("bill", id))]);
-  await offers(one, "Offer", "Transfer", "Endorse", "Pledge", "Surrender", "Switch to paper", "Add a note", "Certify");
+  await offers(one, "Offer", "Transfer", "Endorse", "Pledge", "Surrender", "Switch to paper", "Hand it back", "Add a note", "Certify");
   await picture(one, "bill-steps");
   await offers(two, "Certify");
   await act(one, "Pledge");
@@ -174,10 +173,9 @@ test("every step of a credit", async () => {
   await sees(two, "The amount expected is 51%");
   await fillIn(two, { "Or a percentage": "50" });
   await sees(two, "Title stays: In blank");
-  assert.deepEqual((await changes(two)).slice(2), [
+  assert.deepEqual((await changes(two)).slice(1).map((row) => row.replace(/ after .* UTC/, "")), [
     "Holder | shipper2 | bank2",
-    `Locked by | Drawing D-1 of ${id} | None`,
-    "State | Presented | Honoured by bank2",
+    "State | Presented | Honoured by bank2 | Its bills are locked at bank2 until the issuer reimburses. That bank may keep them.",
     "Drawn | 0% of the original amount | 50% of the original amount",
   ]);
   await picture(two, "honour-preview");
@@ -195,7 +193,15 @@ test("every step of a credit", async () => {
   for (const side of [sells, two]) await next(side, "Accept the change");
   await next(one, "Close the credit");
   const { state, drawn, cap } = show("credit", id);
-  assert.deepEqual([state, drawn, cap, show("bill", bill).holder], ["closed", 5e8, 105e7, "bank2"]);
+  assert.deepEqual([state, drawn, cap, show("bill", bill).holder], ["closed", 5e8, 105e7, "bank1"]);
+
+  network.as("bank1", "bill", "surrender", bill, "--for", "amendment");
+  const ship = await clerk(carrier, at("bill", bill));
+  await press(ship, "Accept the surrender");
+  await fillIn(ship, {});
+  await sees(ship, "Refused.");
+  await dismiss(ship);
+  await act(ship, "Accept the surrender", { "A credit has paid": "" });
 });
 
 test("a lost reply, a lost request, a reload and a double click each save once", async () => {
@@ -369,13 +375,14 @@ async function underDualControl(member: string) {
   const gateway = await network.gateway(member);
   const [files, checks] = await Promise.all([clerk(gateway, "#work"), clerk(gateway, "#approvals", token)]);
   for (const page of [files, checks]) await sees(page, "Our documents");
-  return async (hash: string, ...step: [string, Record<string, string>?, string?]) => {
+  return async (hash: string, ...step: [string, Record<string, string>?, string?]): Promise<Page> => {
     await files.goto(`${gateway.url}/${hash}`);
     await next(files, ...step);
     const { items } = network.as<{ items: { id: string; instruction: { details: object } }[] }>(member, "instruction", "list");
     assert.equal(items.length, 1, `${step[0]} is not the one write that waits`);
     await checks.goto(`${gateway.url}/#approval?${new URLSearchParams({ id: items[0]!.id })}`);
     await act(checks, "Approve", "commitment" in items[0]!.instruction.details ? {} : undefined);
+    return files;
   };
 }
 
@@ -395,15 +402,110 @@ test("a whole credit, in which each step of each party takes two keys", async ()
   await confirms(credit, "Honour", { "Or a percentage": "100" });
   await confirms(credit, "Settle");
   await opens(credit, "Reimburse");
-  await confirms(goods, "Transfer", { "New holder": "bank3" });
   await opens(goods, "Surrender", { Purpose: "For delivery" });
   const { holder, state } = show("bill", bill);
   assert.deepEqual([show("credit", id).drawn, holder, state], [1e9, "bank3", "surrendered-for-delivery"]);
 });
 
-test("the console has a form for each of the gateway's events, and each has been used", async () => {
+/** withOneKey is underDualControl for a member that demands no approval. */
+async function withOneKey(member: string): ReturnType<typeof underDualControl> {
+  const gateway = await network.gateway(member);
+  const page = await clerk(gateway, "#work");
+  await sees(page, "Our documents");
+  return async (hash, ...step) => {
+    await page.goto(`${gateway.url}/${hash}`);
+    await next(page, ...step);
+    return page;
+  };
+}
+
+for (const [keys, signer, opener, payer] of [["one key", withOneKey, "bank1", "bank2"], ["two keys", underDualControl, "bank3", "bank4"]] as const) {
+  const tag = keys.split(" ")[0]!.toUpperCase();
+
+  test(`with ${keys}, a bank keeps disputed bills, and a later reimbursement must say that it gets none`, async () => {
+    const [id, bill] = [`${opener}/KEPT-${tag}`, issue(`KEPT-${tag}-1`, "shipper2")];
+    const [opens, pays, credit] = [await signer(opener), await signer(payer), at("credit", id)];
+    await opens("#work", "Issue a credit", { "The credit's terms": sample("credit.txt"), Number: `KEPT-${tag}`, Beneficiary: "shipper2", Nominated: payer, "Last day": "2099-04-30" });
+    network.as("shipper2", "credit", "present", id, "--bill", bill, "--percent", "100");
+    const page = await pays(credit, "Honour", {});
+    await sees(page, `Its bills are locked at ${payer}`);
+    assert.equal(await page.getByRole("button", { name: "Keep the bills" }).count(), 0);
+    const work = await signIn(await network.gateway(opener), undefined, "#work");
+    await work.getByRole("row").filter({ hasText: id }).getByText("Reimburse it, which gives you its bills").waitFor();
+    await picture(work, "to-reimburse");
+    await opens(credit, "Dispute", {});
+    await pays(credit, "Keep the bills");
+    await sees(await opens(credit, "Reimburse", { "Reimburse although": "" }), `Bills kept by ${payer}`);
+    assert.deepEqual([show("bill", bill).holder, show("bill", bill).credit], [payer, undefined]);
+  });
+
+  test(`with ${keys}, a bill is handed back, and two are replaced by two others`, async () => {
+    const [first, second] = [issue(`OLD-${tag}-1`, "shipper2"), issue(`OLD-${tag}-2`, "shipper2")];
+    network.as("shipper2", "bill", "transfer", first, "--to", payer);
+    await (await signer(payer))(at("bill", first), "Hand it back");
+    for (const id of [first, second]) network.as("shipper2", "bill", "surrender", id, "--for", "amendment");
+
+    const token = signer === underDualControl && network.secondKey("shipper1", "bill.issue");
+    const page = await clerk(carrier, at("bill", first));
+    await press(page, "Split, merge or switch");
+    await press(page, "Add another new bill");
+    const documents = [sample("credit.txt"), sample("cover.txt")];
+    for (const [n, path] of documents.entries()) {
+      const sheet = page.locator("fieldset").nth(n);
+      await sheet.getByLabel("The bill's document").setInputFiles(path);
+      await sheet.getByLabel(/^Number/).fill(`NEW-${tag}-${2 - n}`);
+      await sheet.getByLabel(/^Title/).selectOption(inBlank);
+    }
+    await picture(page, "replace-form");
+    await fillIn(page, { "Other bills": second });
+    await sees(page, "With 2 files: credit.txt, cover.txt.");
+    await picture(page, "replace-preview");
+    await page.getByRole("button", { name: /^Sign and/ }).click();
+    if (token) {
+      await press(page, "Close");
+      const checks = await clerk(carrier, at("bill", second), token);
+      await checks.getByRole("link", { name: /^Replace bill/ }).click();
+      await act(checks, "Approve", { "Your copy": documents.join("\n") });
+      await press(page, "Find out");
+    }
+    verify(await save(page, "Download its receipt", network.dir), "--file", sample("cover.txt"));
+    await picture(page, "replace-saved");
+    const dossier = await save(page, "Download the dossier", network.dir);
+    assert.throws(() => verify(dossier), { status: 3, stdout: RegExp(`"bill":"shipper1/NEW-${tag}-1"`) });
+    assert.deepEqual([first, second, `shipper1/NEW-${tag}-2`].map((id) => show("bill", id).state), ["replaced", "replaced", "active"]);
+    await dismiss(page);
+    await page.getByRole("listitem").filter({ hasText: "Replace bill" }).getByRole("button", { name: "With its salt…" }).click();
+    await fillIn(page, { "The event's document": sample("credit.txt") });
+    verify(await save(page, "Download the receipt", network.dir), "--file", sample("credit.txt"));
+  });
+}
+
+test("a credit takes its terms from its MT700, and each file of a presentation verifies alone", async () => {
+  const [id, message, files] = ["bank1/LC-2027-0042", sample("mt700.txt"), [sample("cover.txt"), sample("bill.json")]];
+  const one = await clerk(issuer, "#work");
+  await press(one, "Issue a credit");
+  await fillIn(one, { "The credit's terms": message, Beneficiary: "shipper2", Tolerance: "10" });
+  await sees(one, "field 39A");
+  await fillIn(one, { Tolerance: "" });
+  await sees(one, `Issue credit ${id} in favour of shipper2, with a cap of 105%`);
+  await press(one, "Sign and send");
+  await sees(one, /^Saved\.$/);
+
+  const sells = await clerk(seller, at("credit", id));
+  await press(sells, "Present a drawing");
+  await fillIn(sells, { "Amount drawn": "74115", "Or its MT700": message, "The other documents": files.join("\n") });
+  for (const text of ["for 50%", "With 2 files: cover.txt, bill.json."]) await sees(sells, text);
+  await press(sells, "Sign and send");
+  const receipt = await save(sells, "Download the receipt", network.dir);
+  for (const file of files) verify(receipt, "--file", file);
+  await dismiss(sells);
+  await press(sells, "With its salt…");
+  await fillIn(sells, { "The event's document": files.join("\n") });
+  verify(await save(sells, "Download the receipt", network.dir), "--file", files[1]!);
+});
+
+test("the console has made each of the gateway's events", async () => {
   const { paths } = (await (await fetch(`${issuer.url}/openapi.json`)).json()) as { paths: object };
   const events = Object.keys(paths).flatMap((path) => /^\/v1\/preview\/((?!records).*)/.exec(path)?.slice(1) ?? []);
-  assert.deepEqual(Object.keys(eventForms).map((event) => event.replace(".", "s/")).sort(), events.sort());
   assert.deepEqual(events.filter((path) => !written.has(`/v1/${path}`)), []);
 });
