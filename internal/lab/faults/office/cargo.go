@@ -49,10 +49,15 @@ func (d *deal) split() (steps []func()) {
 			}
 			return trade.Replace([]trade.BillVersion{{ID: id, Version: version}}, issued)
 		}
+		rejects := d.random.IntN(3) == 0 // which is quick, and would otherwise nearly always win
 		steps = append(steps, func() {
 			for version := uint64(3); version <= 4; version++ { // after its own honour, or its reimbursement
 				if d.try(d.issuer, trade.Surrender(id, version, true)) {
-					together(d.step(carrier, replace(version+1, 1, 2)), d.step(carrier, replace(version+1, 1, 3)), d.step(carrier, trade.RejectSurrender(id, version+1, d.issuer)))
+					rivals := []func(){d.step(carrier, replace(version+1, 1, 2)), d.step(carrier, replace(version+1, 1, 3))}
+					if rejects {
+						rivals = append(rivals, d.step(carrier, trade.RejectSurrender(id, version+1, d.issuer)))
+					}
+					together(rivals...)
 					d.try(d.issuer, trade.Transfer(id+"-1", 1, trade.Party{Member: d.beneficiary}))
 					again := trade.Presentation{Drawing: fmt.Sprint("AGAIN", i), Share: 1, Bills: []trade.BillVersion{{ID: id + "-1", Version: 2}}}
 					d.try(d.beneficiary, trade.Present(d.id, d.ref("again", i), again))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
@@ -124,6 +125,9 @@ func TestCargoAgainstItsRivals(t *testing.T) {
 			enter(r.raceForForwardedBill(i > 0))
 			enter(r.raceForSurrenderedBill())
 			enter(r.raceForGift(i%2 == 0))
+		}
+		for _, a := range racers { // Otherwise the member whose client is quickest would win every contest.
+			a.notBefore = time.Now().Add(time.Duration(r.random.IntN(40)) * time.Millisecond)
 		}
 		r.race(moment, racers)
 		for c, outcomes := range lawful {
