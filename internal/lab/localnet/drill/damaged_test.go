@@ -7,11 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
@@ -73,12 +71,7 @@ func TestDamagedNewVotersLearnFromASoundOneThatTheirReleaseIsAccepted(t *testing
 	check(t, network.StartBinary(voters[1], unaccepted))
 	check(t, network.StartBinary(voters[0], release))
 	check(t, network.AwaitConfirmed(ctx, voters[0], voters[2]))
-	_, err = network.Await(ctx, func(status *client.Status) bool {
-		return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
-			return n.Name == voters[1] && strings.Contains(n.Trouble, "have not accepted release next")
-		})
-	})
-	check(t, err)
+	awaitWaitForAcceptance(ctx, t, network, voters[1])
 	check(t, network.Stop(voters[1]))
 	check(t, network.StartBinary(voters[1], release))
 	check(t, network.AwaitConfirmed(ctx, voters...))

@@ -2,11 +2,12 @@ package drill_test
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet"
@@ -38,7 +39,10 @@ func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	check(t, network.Down())
 	recovered, err := drill.Recover(ctx, network)
 	check(t, err)
-	check(t, startTooSoon(ctx, t, network, recovered.Plan.Set.Voters[0].Name, unaccepted))
+	early := recovered.Plan.Set.Voters[0].Name
+	check(t, network.StartBinary(early, unaccepted))
+	awaitWaitForAcceptance(ctx, t, network, early)
+	check(t, network.Stop(early))
 	var voters []string
 	for _, voter := range recovered.Plan.Set.Voters {
 		voters = append(voters, voter.Name)
@@ -48,15 +52,13 @@ func TestRecoveredNodesRunAnAcceptedReleaseThatIsNotOnTheirCards(t *testing.T) {
 	accept("10.0.0")
 }
 
-func startTooSoon(ctx context.Context, t *testing.T, network *localnet.Network, node, binary string) error {
-	check(t, network.StartBinary(node, binary))
-	defer func() { check(t, network.Stop(node)) }()
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if log := network.LogTail(node, 1000); strings.Contains(log, "msg=opened") {
-			return fmt.Errorf("%s has opened its stores under a release that is not accepted", node)
-		} else if strings.Contains(log, "waiting for this release") {
-			return nil
-		}
-	}
-	return ctx.Err()
+// awaitWaitForAcceptance returns once a node tells clients that it keeps its stores closed under the release "next".
+func awaitWaitForAcceptance(ctx context.Context, t *testing.T, network *localnet.Network, node string) {
+	t.Helper()
+	_, err := network.Await(ctx, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
+			return n.Name == node && strings.Contains(n.Trouble, "have not accepted release next")
+		})
+	})
+	check(t, err)
 }
