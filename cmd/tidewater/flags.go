@@ -59,7 +59,7 @@ func readFlagsPlainly(cmd *cobra.Command) {
 		_, isList := flag.Value.(pflag.SliceValue)
 		switch kind := flag.Value.Type(); {
 		case kind == "stringArray", kind == "stringSlice" && !slices.Contains(mayBeEmpty, flag.Name):
-			flag.Value = fullList{flag.Value}
+			flag.Value = fullList{flag.Value, flag.Name}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // The help leaves out only an empty default that it knows as one.
 		case slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, kind):
 			flag.Value = decimal{flag.Value}
@@ -102,11 +102,14 @@ func (d decimal) Set(text string) error {
 }
 
 // fullList is a list that refuses an empty item, where pflag would drop it.
-type fullList struct{ pflag.Value }
+type fullList struct {
+	pflag.Value
+	name string
+}
 
 func (l fullList) Set(text string) error {
 	if text == "" || l.Type() == "stringSlice" && slices.Contains(strings.Split(text, ","), "") {
-		return errors.New("it is empty, or has an empty item")
+		return fmt.Errorf("--%s is empty, or has an empty item", l.name)
 	}
 	return l.Value.Set(text)
 }

@@ -602,6 +602,7 @@ Bills, credits, documents and bulk issue.
 - [An issuer reimbursed for a bill that had gone to a third bank](trade/reimbursed-for-a-gone-bill.md)
 - [A paid bill was paid for again under new numbers](trade/paid-again-under-new-numbers.md)
 - [The feed did not say what an acceptance made of its bill](trade/accept-hid-its-outcome.md)
+- [A credit was saved on terms that its MT700 contradicts](trade/credit-contradicts-its-file.md)
 
 ## Governance
 
