@@ -58,7 +58,11 @@ func (c *call) checkOwnKey() error {
 	}
 	own := c.Config.Client.Profile()
 	if key, known := roster.Key(own.Name, own.WriterKeyNumber); !known || key.Revoked {
-		return notNow(client.RuleForbidden, "this gateway runs under key %d of %s, which is revoked or unknown, so it signs for no token", own.WriterKeyNumber, own.Name)
+		why := fmt.Sprintf("this gateway runs under key %d of %s, which is revoked or unknown, so it signs for no token", own.WriterKeyNumber, own.Name)
+		if c.route.scope != readScope && !c.route.dry { // It may have saved this very write before.
+			return &client.Error{Result: client.Unknown, Rule: client.RuleForbidden, Reason: why, MayBeSaved: true}
+		}
+		return notNow(client.RuleForbidden, "%s", why)
 	}
 	return nil
 }

@@ -76,9 +76,9 @@ func (w *world) revokedGatewayStops(t *testing.T) {
 	d.ok(t, "/v1/proofs/salted", salt, alice...)
 	_, err := d.owner.RevokeWriterKey(t.Context(), d.Client.Profile().WriterKeyNumber)
 	check(t, err)
-	for _, path := range []string{"/v1/records/put", "/v1/preview/records/put"} {
-		d.exchange(t, path, at("revoked gateway", 1, object{"value": ""}), alice...).is(t, 503, "not now", "forbidden", "revoked")
-	}
+	put := at("revoked gateway", 1, object{"value": ""})
+	d.exchange(t, "/v1/records/put", put, alice...).is(t, 504, "unknown", "forbidden", "revoked")
+	d.exchange(t, "/v1/preview/records/put", put, alice...).is(t, 503, "not now", "forbidden", "revoked")
 	d.exchange(t, "/v1/steps?kind=credit", nil, alice...).is(t, 503, "not now", "forbidden", "revoked")
 	d.exchange(t, "/v1/proofs/salted", salt, alice...).is(t, 503, "not now", "forbidden", "revoked")
 	expect(t, w.as("bank4").ok(t, "/v1/records/show?id=revoked+gateway", nil), object{"version": 1})

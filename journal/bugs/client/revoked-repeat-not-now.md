@@ -8,7 +8,7 @@ On real processes it was never "refused". The answer says to repeat the write un
 **Cause.** Nodes tell a revoked key nothing, and `Error.unjudged` makes that "not now".
 
 **Fix.** A write that ends on `forbidden`, or whose preparing read does, is "unknown" with `MayBeSaved`. The change is made as the error leaves the client, since the outbox and the check of refusals branch on "not now".
-A preview sends nothing, and stays "not now".
+A gateway whose own key is revoked says the same of its tokens' writes. A preview sends nothing, and stays "not now".
 
 **Cost.** A key that was never admitted is told "unknown" too. A node cannot tell it from one that the roster has forgotten.
 
