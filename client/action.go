@@ -84,10 +84,10 @@ var (
 )
 
 // hasRule tells whether a call was denied under a rule. The rule of an unknown result only says what held the call up,
-// unless it is RuleLostEntry, which two nodes have said of that very write.
+// unless it is RuleLostEntry, which two nodes have said of that very write, or all its doubt comes from a forbidden key.
 func hasRule(err error, rule string) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Rule == rule && (e.Result != Unknown || rule == RuleLostEntry)
+	return ok && e.Rule == rule && (e.Result != Unknown || rule == RuleLostEntry || e.isOnlyDoubted())
 }
 
 // endedBy is hasRule for a rule that shows a fact, such as that a key is revoked. It takes a refusal, which is checked, or

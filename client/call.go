@@ -42,7 +42,7 @@ func noteOutcome(ctx context.Context, saved *Saved, err error) {
 		call.saved, call.until = true, max(call.until, saved.Time)
 	case hasRule(err, trade.RuleOtherApproval): // the event is saved, in another form
 		call.saved = true
-	case failure.MayBeSaved && failure.Rule != RuleLostEntry: // no copy can be saved over a lost entry
+	case failure.MayBeSaved && failure.Rule != RuleLostEntry && !failure.isOnlyDoubted(): // no copy can be saved over a lost entry
 		call.unanswered, call.until = true, max(call.until, failure.Until)
 	}
 }

@@ -155,6 +155,9 @@ func (e *Error) doubted() *Error {
 	return &unsure
 }
 
+// isOnlyDoubted tells whether the error is from doubted, and this call has no copy under way.
+func (e *Error) isOnlyDoubted() bool { return e.Rule == RuleForbidden && e.Until == 0 }
+
 // softened turns a refusal into "not now", for a call that a later state may fill in as another write.
 func softened(refusal error) error {
 	e, ok := errors.AsType[*Error](refusal)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/lab/effort"
 )
 
@@ -40,7 +41,12 @@ func TestAFaultOfTheSurroundingsIsNoVerdict(t *testing.T) {
 		bank1    2 export --out file/ledger
 		shipper1 2 bill issue --from samples/voyage.jsonl --holder bank1 --blank --receipts file/receipts
 		bank1    0 export --out ledger`)
-	d.shell("bank1", "flock ledger tidewater export --out ledger", 3, "another export")
+	running, err := files.LockName(d.path("ledger/unfinished.json"), 0o666) // as an export does
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.shell("bank1", "tidewater export --out ledger", 3, "another export")
+	running.Unlock()
 	// A link to itself is there and cannot be read, even by root.
 	d.shell("bank1", "mkdir kept && ln -s a.json kept/a.json && tidewater verify kept", 2, "symbolic links")
 	d.shell("bank1", "cd ledger/tile/entries/000.p && f=$(ls) && rm $f && ln -s $f $f", 0)
