@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (c *Core) onPong(from string, m *Message) {
 func (c *Core) onPing(from string, m *Message) {
 	sentAt := m.SentAt
 	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
-		sentAt += c.clock.waited(m)
+		sentAt = max(sentAt, min(sentAt+c.clock.waited(m), math.MaxInt64-1)) // the peer chooses SentAt, so the sum may overflow
 	}
 	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts())
 	c.send(from, &Message{
