@@ -21,6 +21,9 @@ func Ageless(t testing.TB, code string) string {
 func AgelessFlag(root, dir string) (string, error) {
 	const wait = "leapWaitForAMonth = "
 	path := filepath.Join(root, "internal/node/consensus/dating_version5.go")
+	if _, err := os.Stat(path); err != nil { // root holds an earlier release
+		path = filepath.Join(root, "internal/node/consensus/dating.go")
+	}
 	source, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
