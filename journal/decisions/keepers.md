@@ -35,7 +35,8 @@ A pack is taken back only if more than half of the voters have answered that the
 The pack stays a remote pack while it is copied. Giving it up first, as a new keeper does, would make a hole, and a node whose disk cannot close that hole would hold up the very change of nodes that brings more keepers.
 
 [An earlier fix](../bugs/storage/shared-key-unheard.md) rejected fetching back, since one liar could then fill the others' disks. Here one liar can start it only if keepers are exactly half.
-It stops while a fifth of the disk or 32 GiB is free, which is 27 days of growth.
+It stops while an eighth of the disk or 20 GiB is free, which is 17 days of growth, and more than a node needs to go on mending holes.
+A fifth or 32 GiB was tried first. With that, the real-node test left packs on one disk of four while 29 GB lay free.
 
 ## Counting
 

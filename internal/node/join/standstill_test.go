@@ -153,21 +153,40 @@ func TestStatesDestroyedInTheSameRowsAreKeptAndRefused(t *testing.T) {
 	})
 }
 
+const narrowBytesPerSecond = 2 << 10
+
+// narrowLines is a network whose connections trickle. It counts what they have carried.
+type narrowLines struct {
+	*network
+	carried atomic.Int64
+}
+
+type trickle struct {
+	net.Conn
+	carried *atomic.Int64
+}
+
+func (n *narrowLines) Dial(ctx context.Context, name string) (net.Conn, error) {
+	conn, err := n.network.Dial(ctx, name)
+	return trickle{conn, &n.carried}, err
+}
+
+func (c trickle) Read(b []byte) (int, error) {
+	read, err := c.Conn.Read(b[:min(len(b), 256)])
+	c.carried.Add(int64(read))
+	time.Sleep(time.Duration(read) * time.Second / narrowBytesPerSecond)
+	return read, err
+}
+
 // A voter signs only what it has checked, so a commit that needs it waits until all rows have crossed its line.
 func TestASnapshotTakesAsLongAsItsLineNeeds(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		const bytesPerSecond, bound = 2 << 10, 2 * time.Second
-		var sent atomic.Int64
+		const bound = 2 * time.Second
 		source, size := newSource(t, 1)
-		narrow := quirks{send: func(b []byte) ([]byte, bool) {
-			sent.Add(int64(len(b)))
-			time.Sleep(time.Duration(len(b)) * time.Second / bytesPerSecond)
-			return b, false
-		}}
-		began := time.Now()
-		newHost(t, vfs.NewMem(), source.people, newNetwork(t, source, map[string]quirks{"a": narrow})).join(source, size)
+		lines, began := &narrowLines{network: newNetwork(t, source, map[string]quirks{"a": {}})}, time.Now()
+		newHost(t, vfs.NewMem(), source.people, lines).join(source, size)
 		known.Bug(t, "needed-voter-far-behind", func() error {
-			return known.Excess("the wait", time.Since(began), bound, bound+time.Duration(sent.Load())*time.Second/bytesPerSecond)
+			return known.Excess("the wait", time.Since(began), bound, bound+time.Duration(lines.carried.Load())*time.Second/narrowBytesPerSecond)
 		})
 	})
 }

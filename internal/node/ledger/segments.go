@@ -80,8 +80,8 @@ func (l *Ledger) CanCheck(segment Span) bool {
 // NearlyFull tells whether the archive's disk has less than a tenth free, and less than 16 GiB.
 func (l *Ledger) NearlyFull() bool { return !l.hasFree(10, 16<<30) }
 
-// HasRoomToSpare tells whether that disk has twice as much free.
-func (l *Ledger) HasRoomToSpare() bool { return l.hasFree(5, 32<<30) }
+// HasRoomToSpare tells whether that disk has an eighth or 20 GiB free, and so is not about to be nearly full.
+func (l *Ledger) HasRoomToSpare() bool { return l.hasFree(8, 20<<30) }
 
 func (l *Ledger) hasFree(onePartIn, orBytes uint64) bool {
 	usage, _ := l.archive.fs.GetDiskUsage(l.archive.dir) // It is zero if that is unknown.
