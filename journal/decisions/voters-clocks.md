@@ -61,6 +61,7 @@ There the verdict is right, and must come within 2 s. So no rule can tell the tw
 
 - We first meant to have no bit for the hold, and to let any date within 5 minutes move ledger time. Clocks that creep ahead in steps of 20 s would then have carried it off, against right members.
 - The new rule for terms counted a relay's message as the relay's own word. A forger then had two members for any term, and 17 of 150 seeds used the terms up or halted.
+- The leader held writes until a clock entry matched its own view of the clocks. A voter that is heard and cannot hear signs no reading, so that could last for ever, or let a faster entry carry ledger time ahead. Two of 2,500 random runs found this.
 - A read moved a hold to the slow members' clocks plus the grace. On real nodes that left ledger time 30 s ahead after the voters' clocks were set.
 
 ## How it is checked

@@ -87,9 +87,14 @@ type strained struct {
 }
 
 // runOnLines lets the pipes die for a moment, and later strains them so many times. No node fails.
-func runOnLines(seed uint64, trace io.Writer, strains int) (out strained) {
+// A later version's first clock entry shifts every random draw, so these seeds keep to version 5. The rules of lines are the same in both.
+func runOnLines(seed uint64, trace io.Writer, strains int) strained {
+	return runOnLinesAt(atVersion5, seed, trace, strains)
+}
+
+func runOnLinesAt(version func(*weather), seed uint64, trace io.Writer, strains int) (out strained) {
 	r := rand.New(rand.NewPCG(seed, 2))
-	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() })
+	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() }, version)
 	s.tamper(func(letter) { out.trials = true }, kind(consensus.KindBallast))
 	out.Result = s.result(catch(func() {
 		load := s.leadOnLines()
@@ -161,6 +166,22 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 	})
 	known.Bug(t, "too-narrow-stall", func() error {
 		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/25)
+	})
+}
+
+func TestTheSameStrainsUnderTheNewestVersion(t *testing.T) {
+	effort.Long(t)
+	t.Parallel()
+	known.Bug(t, "too-narrow-stall", func() error {
+		var worst time.Duration
+		for seed := range uint64(15) {
+			run := runOnLinesAt(func(*weather) {}, seed+1, nil, 1)
+			if run.Violation != nil || run.Counts["elections"] > 1 {
+				return run.failure()
+			}
+			worst = max(worst, run.wait)
+		}
+		return known.Excess("the worst wait", worst, promisedWait-1, 2700*ms)
 	})
 }
 
