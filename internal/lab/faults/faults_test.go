@@ -45,7 +45,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"}, {scenario: "bad-buckets"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "two-nodes"}, {scenario: "flood"}, {scenario: "peers-disk"},
-		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "wrong-start"}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
+		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "wrong-start", office: true}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
 		{scenario: "detours"}, {scenario: "detours", voters: 7}, {scenario: "forgetful", regions: 80 * time.Millisecond},
 		{scenario: "dishonest", duration: 8 * time.Second, voters: 4}, {scenario: "turncoat", voters: 4},
 		{scenario: "failed-syncs", duration: 15 * time.Second},

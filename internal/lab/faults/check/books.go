@@ -133,13 +133,22 @@ func (c *run) checkDenials(size uint64) {
 	}
 	c.books.apply, c.books.version1 = c.history.assembly.apply, c.history.assembly.apply == 1
 	for _, denial := range c.books.denials[size] {
-		c.Denials++
+		if c.Denials++; denial.Undecided && c.clocksWereWrong(denial.Call) {
+			continue
+		}
 		write, _ := entry.ParseWrite(denial.Body) // the driver made it
 		event, _ := trade.ParseEvent(write)
 		if c.books.judge(entry.Header{Member: denial.Member}, event) != nil {
 			c.broke(TradeRules, "the rules allow %s at size %d: %s; but it was told: %s", denial.Member, size, trade.Describe(write), denial.Reason)
 		}
 	}
+}
+
+// clocksWereWrong tells whether a call could have met half of the voters with wrong clocks. Nodes hear of a setting within the bound.
+func (c *run) clocksWereWrong(call record.Instant) bool {
+	return slices.ContainsFunc(c.record.Faults, func(f record.Fault) bool {
+		return f.Kind == record.WrongStart && f.From.Sub(call) < Bound && call.Sub(f.To) < Bound
+	})
 }
 
 // judge returns the effect of an event, or nil if the rules forbid it now.

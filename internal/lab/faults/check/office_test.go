@@ -120,6 +120,7 @@ func TestCredits(t *testing.T) {
 		{"it is closed", func(s *story) { s.now = s.now.Add(2 * time.Hour); s.save("bank1", trade.Close(creditID, 1), 0) }, broken},
 		{"a record skips a version", func(s *story) { s.save("bank1", trade.PutRecord("key", 1, nil, false), 0) }, broken},
 		{"a drawing that fits is denied", func(s *story) { s.deny("bank1", honour(0)) }, broken},
+		{"right clocks are said to disagree", func(s *story) { s.deny("bank1", honour(0)).Undecided = true }, broken},
 		{"a denial is stale", func(s *story) { s.deny("bank1", honour(0)).Size = 2 }, broken},
 		{"a denial is from the future", func(s *story) { s.deny("bank1", honour(0)).Size++ }, broken},
 		{"a read shows half an honour", func(s *story) {

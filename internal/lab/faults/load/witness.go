@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/attempts"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/rules"
 )
 
 // Patience is how long a write may stay pending. It outlasts every outage that a run causes.
@@ -190,6 +191,7 @@ func describe(note *record.Write, err error) {
 		note.Result, note.AsOf = record.Refused, failure.Position+1
 	case failure.Result == client.NotNow:
 		note.Result, note.AsOf = record.NotNow, failure.Position+1
+		note.Undecided = failure.Rule == rules.RuleClocksDisagree
 	}
 }
 

@@ -77,7 +77,7 @@ func together(steps ...func()) {
 func (d *deal) try(member string, write entry.Write) bool {
 	answer := d.Write(d.clients[member], write, record.Write{Contested: true})
 	if answer.Result == record.Refused || answer.Result == record.NotNow {
-		denial := record.Denial{Member: member, Body: write.Body(), Call: answer.Call, Size: answer.AsOf, Reason: answer.Reason}
+		denial := record.Denial{Member: member, Body: write.Body(), Call: answer.Call, Size: answer.AsOf, Reason: answer.Reason, Undecided: answer.Undecided}
 		d.Add(func(r *record.Record) { r.Denials = append(r.Denials, denial) })
 	}
 	return answer.Result == record.Saved

@@ -13,6 +13,8 @@ type Denial struct {
 	Call   Instant
 	Size   uint64 // the answer claims to hold after this many entries
 	Reason string
+	// Undecided says that the clocks disagreed on a deadline.
+	Undecided bool
 }
 
 // ControlledEvent is the one event for which a member of a run may demand an approval.

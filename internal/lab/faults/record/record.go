@@ -100,6 +100,7 @@ type Write struct {
 	Leaf         Fingerprint // of the entry in the receipt, if saved
 	AsOf         uint64      // if denied: the number of entries that are said not to hold it
 	Reason       string      // if not saved
+	Undecided    bool        // it is "not now" because the clocks disagree
 	Attempts     []Attempt   // if it was Slow, and did not go through a gateway
 }
 
