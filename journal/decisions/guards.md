@@ -68,5 +68,8 @@ A thief with the same key can read a guard's id off the ledger, and so close a s
 It catches each of four planted bugs within 110 seeds: no guards, a mark that stops only its own write, a horizon that is not stored, and a vote that frees the fenced strays.
 
 Its first 4,000 seeds found two more faults of *fences*, in 3 seeds, and none of guards. Nodes take a fence to expire within 30 s of ledger time. When the voters' clocks are wrong, a client's entry node can date it later.
-The leader then ignores a fence that lives for over a minute, and a node that restarts assumes too short a life for those in its store. Release 0.5.0 has both faults.
-To honour such fences would let any client close a subject for as long as it likes, so they stay in the known issue `fences-under-version-5`. The test excuses a stray only if it was saved before guards, behind such a fence.
+The leader then ignores a fence that lives for over a minute, and a node that restarts assumes too short a life for those in its store. In 1 of the next 1,500 seeds such a fence held clients off for over 20 s.
+Release 0.5.0 has the same code.
+To honour such fences would let any client close a subject for as long as it likes, so they stay in the known issue `fences-under-version-5`. The test excuses a stray or a wait only before guards are in force, and behind such a fence.
+
+A real network of 0.5.0 was twice upgraded and voted to version 6 under the fault suite's load and faults, and every promise held.

@@ -129,6 +129,7 @@ func (s *senders) demandOrder(clients []*impatient) {
 		for _, c := range clients {
 			c.submit(false, "busy0", "busy1", "busy2", "busy3")
 		}
+		s.outlastFences()
 		s.await("live-outbox", s.drained)
 	}
 	s.runFor(longestHeld)
@@ -153,21 +154,38 @@ func (c *impatient) checkCalls(positions map[string]uint64) {
 	}
 }
 
-const outranFences = "strays saved behind a fence that outran ledger time"
+// Nodes count on a fence to expire within a request's lifetime of ledger time, which wrong clocks can upset. Such a fence may let
+// a stray pass, or hold a client off until it expires. That is a known issue, and excuses nothing once guards are in force.
+const outranFences = "harm by a fence that outran ledger time"
 
-// outranFences tells whether a stray has passed for the known reason: nodes count on a fence to expire within a request's
-// lifetime of ledger time, which wrong clocks can upset. That excuses nothing once guards are in force.
+func outranLedgerTime(r *record) bool {
+	for ; r.kind == entry.KindWrite; r = r.parent {
+		header, _, err := entry.ParseHeader(r.data)
+		if must(err); header.Sealed {
+			return protocol.IsFence(header.Seal.Expiry) && header.Seal.Expiry > header.Time.Add(protocol.RequestLifetime)
+		}
+	}
+	return false
+}
+
+// outranFences tells whether a stray has passed for that reason.
 func (w *world) outranFences(fence, stray uint64) bool {
-	if w.top.prefix(stray + 1).hasClocks {
+	if w.top.prefix(stray+1).hasClocks || !outranLedgerTime(w.top.prefix(fence+1)) {
 		return false
 	}
-	for r := w.top.prefix(fence + 1); ; r = r.parent {
-		header, _, err := entry.ParseHeader(r.data)
-		if must(err); header.Sealed && header.Seal.Expiry <= header.Time.Add(protocol.RequestLifetime) {
-			return false
-		} else if header.Sealed {
-			w.count(outranFences)
-			return true
+	w.count(outranFences)
+	return true
+}
+
+// outlastFences gives the clients longer if such a fence may be what holds them off. Nodes heed none for over two lifetimes.
+func (s *senders) outlastFences() {
+	for r := s.top; r != nil && !r.hasClocks; r = r.parent {
+		if outranLedgerTime(r) {
+			if !s.runUntil(protocol.RequestLifetime/3, s.drained) {
+				s.count(outranFences)
+				s.runUntil(protocol.RequestLifetime, s.drained)
+			}
+			return
 		}
 	}
 }
