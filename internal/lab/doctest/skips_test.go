@@ -15,6 +15,7 @@ var maySkip = map[string]string{
 	"internal/lab/roofline/roofline_test.go":            "it measures the machine",
 	"receipt/agreement_test.go":                         "web/verifier/check runs it",
 	"internal/lab/faults/backlogs_test.go":              "it has a step of its own in .ci/run",
+	"internal/lab/faults/late_test.go":                  "it has jobs of its own in .ci/run",
 	"internal/lab/faults/links_test.go":                 "it is timed, so scripts/long-checks runs it",
 	"internal/lab/floods/floods_test.go":                "it has a step of its own in .ci/run",
 	"internal/lab/floods/overload_test.go":              "it is timed, so scripts/long-checks runs it",
