@@ -16,6 +16,9 @@ func (c *Client) Purchases(ctx context.Context, read Read) ([]Item, error) {
 	if err != nil {
 		return nil, err
 	}
+	if own, _ := roster.Member(c.profile.Name); own.Left {
+		return nil, errorf(Refused, trade.RuleMemberLeft, "%s has left, and may no longer read the other members' lists, which hold the offers that it has taken", own.Name)
+	}
 	var buyers, sellers []string
 	for _, member := range roster.Members {
 		if member.Name == c.profile.Name || member.Successor == c.profile.Name {

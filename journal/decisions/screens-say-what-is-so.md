@@ -34,6 +34,7 @@ A buyer who has taken an offer against payment is on no list of the nodes.
 | Say that the page leaves such bills out | The buyer still misses the lapse. | no |
 | The client reads each member's list of awaited bills | It works under every version. It costs one read for each member and each 1,000 awaited bills, every 3 s while the page is open. | **chosen** |
 
+A member that has left may not read the others' lists, so its page says that those offers are missing.
 A document's page reads all of its member's waiting instructions for the same reason: nodes index them by id, and not by document. If members come to have tens of thousands of either, both need an index.
 
 ## Out of sight

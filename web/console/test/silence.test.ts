@@ -87,6 +87,14 @@ test("a buyer who has taken an offer is told to pay before it lapses", async () 
   await sees(page, "against payment, for 90 days");
 });
 
+test("a member that has left sees what awaits it, and is told what it can no longer see", async () => {
+  const id = bill("LEFT", "bank2");
+  network.as("bank2", "bill", "offer", id, "--to", "insurer3");
+  const { proposal } = network.as<{ proposal: string }>("bank2", "propose", "member", "--remove", "insurer3");
+  for (const member of ["bank1", "bank2", "bank3", "bank4", "bank5", "shipper1", "shipper2"]) network.as(member, "vote", proposal, "yes");
+  assert.match(await awaiting(await signIn(await network.gateway("insurer3"), undefined, "#work")), /shipper1\/LEFT[^]*Offers that you have taken are not listed/);
+});
+
 test("the Network page says so when the gateway's HSM cannot sign", async (t) => {
   execFileSync("go", ["build", "-o", "build/tidewater-pkcs11", "../../cmd/tidewater-pkcs11"]);
   const [tokens, settings, before] = [join(network.dir, "softhsm"), join(network.dir, "softhsm.conf"), process.env];
