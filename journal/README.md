@@ -113,6 +113,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it decided |
 |---|---|
 | [A floor for old releases](decisions/a-floor-for-old-releases.md) | Stored data of every release opens for ever, but 0.4.0 runs only beside 0.3.0, and no node goes back. |
+| [One table of features](decisions/feature-table.md) | Code asks for a feature by name, one table knows its first version, and each released version has digests and a stored ledger. |
 
 ## Client
 
