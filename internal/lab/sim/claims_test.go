@@ -17,7 +17,7 @@ import (
 func TestAClaimedCommitPointLetsNoFalseDatePass(t *testing.T) {
 	for name, claims := range map[string]bool{"control": false, "claimed": true} {
 		t.Run(name, func(t *testing.T) {
-			storyAtVersion5(t, 3, func(s *stage) {
+			storyOfBothDatings(t, 3, func(s *stage) {
 				s.save(1)
 				s.machine(1).skew = 20 * time.Hour
 				s.tamper(func(l letter) {

@@ -48,8 +48,14 @@ func (s *stage) setClocks(skew time.Duration) {
 	}
 }
 
-// expectLedgerTime saves a write, and checks that it is dated so far from the true time.
+// expectLedgerTime saves a write, and checks that both ledger time and the write's date are so far from the true time.
 func (s *stage) expectLedgerTime(skew time.Duration) {
+	s.expectLedgerTimeAlone(skew)
+	s.expectLastDate(skew)
+}
+
+// expectLedgerTimeAlone is for a story in which half of the voters are fast, so that version 6 dates writes ahead.
+func (s *stage) expectLedgerTimeAlone(skew time.Duration) {
 	s.recover()
 	off := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now+skew)) * ms
 	s.expect(-time.Second < off && off <= 0, "ledger time is off by %v", off)

@@ -52,6 +52,7 @@ func TestFastGatewaysThatReachEveryNodeDoNotOutweighMostOwners(t *testing.T) {
 				s.startPastTheGap(c.voters)
 				step := s.stepWith(s.atOwnNodes(c.right, 0), guests(c.fast, gap)...)
 				s.expect(step == 0, "ledger time leaps by %v", step)
+				s.expectNoLapse()
 			})
 		})
 	}
@@ -68,10 +69,13 @@ func TestSlowOwnersThatAreAMinorityBackdateNothing(t *testing.T) {
 		"or half of the members":                            {3, guests(3, gap, 1, 2, 3)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			storyAtVersion5(t, 4, func(s *stage) {
+			storyOfBothDatings(t, 4, func(s *stage) {
 				s.startPastTheGap(4)
 				lag := gap - s.stepWith(s.atOwnNodes(c.slow, 0), c.right...)
-				s.expect(lag == 0, "ledger time lags by %v", lag)
+				s.expect(lag == 0 || s.held.hasClocks, "ledger time lags by %v", lag)
+				if s.expectLastDate(gap); s.held.hasClocks { // Two slow members hold ledger time back, and gain nothing by it.
+					s.expectVerdict(gap/2, 0, isUndecided)
+				}
 			})
 		})
 	}
@@ -134,5 +138,6 @@ func TestAJumpOfVotersAndMembersMovesNoLedgerTimeInARollingRestart(t *testing.T)
 		s.kill(3)
 		step := s.stepWith(nil)
 		s.expect(step == 0, "ledger time leaps by %v", step)
+		s.expectNoLapse()
 	})
 }

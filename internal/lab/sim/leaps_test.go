@@ -29,7 +29,8 @@ func TestAWriteAtTheStartWaitsForOtherMembersToConnect(t *testing.T) {
 		s.runFor(800 * ms)
 		s.membersTellTime = true
 		s.runFor(time.Second)
-		s.expectLedgerTime(0)
+		s.expectLedgerTimeAlone(0)
+		s.expectNoLapse()
 	})
 }
 
@@ -50,7 +51,8 @@ func TestAJumpThatLastsMovesNoLedgerTimePastTheMembers(t *testing.T) {
 		s.membersTellTime = true
 		s.setClocks(12 * time.Hour)
 		s.runFor(3 * time.Second)
-		s.expectLedgerTime(0)
+		s.expectLedgerTimeAlone(0)
+		s.expectNoLapse()
 	}, longWrong)
 }
 
@@ -106,7 +108,8 @@ func TestMembersThatReachOnlyTheirOwnNodesHoldLedgerTime(t *testing.T) {
 			s.runFor(2 * time.Second)
 		}
 		s.expect(s.writesWithin(promisedWait), "a write commits")
-		s.expectLedgerTime(0)
+		s.expectLedgerTimeAlone(0)
+		s.expectNoLapse()
 	})
 }
 
@@ -116,7 +119,7 @@ func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
 		"the members only then reach other voters": {after: []int{2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			storyAtVersion5(t, 4, func(s *stage) {
+			storyOfBothDatings(t, 4, func(s *stage) {
 				s.membersReach = c.before
 				s.runFor(2 * time.Second)
 				s.load(50 * ms)
@@ -124,7 +127,12 @@ func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
 				s.runFor(700 * ms)
 				s.membersReach = c.after
 				s.runFor(2 * time.Second)
-				s.expectLedgerTime(0)
+				if s.held.hasClocks { // A hold may leave ledger time behind by as long as no leader ran.
+					s.recover()
+				} else {
+					s.expectLedgerTime(0)
+				}
+				s.expectNoLapse()
 			})
 		})
 	}
@@ -272,7 +280,7 @@ func TestOneSlowClockInABareMajorityBackdatesNothingAfterAPowerCut(t *testing.T)
 		return time.Duration(epoch.Add(s.now+2*time.Minute)-s.node(s.leader()).state.Time()) * ms
 	}
 	t.Run("in an even set", func(t *testing.T) {
-		storyAtVersion5(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
+		storyOfBothDatings(t, 4, func(s *stage) { s.expect(lag(s, 4) < time.Second, "it is dated right") })
 	})
 	for name, tell := range map[string]func(*stage){
 		"every node":      func(s *stage) { s.membersTellTime = true },
@@ -309,6 +317,7 @@ func TestAMinoritysFastVotersAndClientsMoveNoLedgerTime(t *testing.T) {
 				s.runFor(3 * time.Second)
 				s.expect(s.writesWithin(promisedWait), "a write commits")
 				s.expectLedgerTime(0)
+				s.expectNoLapse()
 			})
 		})
 	}
@@ -328,6 +337,7 @@ func TestOneFastVoterAndTwoFastMembersMoveNoLedgerTime(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 		s.expectLedgerTime(0)
+		s.expectNoLapse()
 	})
 }
 
@@ -341,5 +351,6 @@ func TestOneMembersFastVoterAndClientMoveNoLedgerTime(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
 		s.expectLedgerTime(0)
+		s.expectNoLapse()
 	})
 }

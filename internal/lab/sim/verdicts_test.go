@@ -36,6 +36,10 @@ func (s *stage) expectVerdict(due, signer time.Duration, want verdict) {
 // expectDate saves a write within the bound, and checks its date.
 func (s *stage) expectDate(skew time.Duration) {
 	s.expect(s.writesWithin(promisedWait), "a write commits")
+	s.expectLastDate(skew)
+}
+
+func (s *stage) expectLastDate(skew time.Duration) {
 	r := s.held
 	for r.kind != entry.KindWrite {
 		r = r.parent
@@ -44,6 +48,14 @@ func (s *stage) expectDate(skew time.Duration) {
 	must(err)
 	off := time.Duration(header.Time-s.trueTime().Add(skew)) * ms
 	s.expect(-time.Second < off && off <= 0, "the write's date is off by %v", off)
+}
+
+// expectNoLapse has a fast signer ask about a deadline that is hours away. Under version 6 only such a call could make ledger time leap.
+func (s *stage) expectNoLapse() {
+	if s.held.hasClocks {
+		s.expectVerdict(gap/2, gap, isUndecided)
+	}
+	s.expect(s.ledgerLead() <= 0, "ledger time is %v ahead", s.ledgerLead())
 }
 
 func (s *stage) ledgerLead() time.Duration {
@@ -190,9 +202,9 @@ func TestAHoldEndsOnceItHasLastedAndAMemberBearsItOut(t *testing.T) {
 				s.runFor(5 * time.Second)
 				s.elect(s.leader()%3 + 1)
 				s.runFor(4 * time.Second)
-				s.expectLedgerTime(0)
+				s.expectLedgerTimeAlone(0)
 				s.runFor(3 * time.Second)
-				s.expectLedgerTime(c.lead)
+				s.expectLedgerTimeAlone(c.lead)
 			}, func(w *weather) { w.timing.JumpWait = 10 * time.Second })
 		})
 	}
