@@ -14,8 +14,8 @@ Every committed write of a pooled log is in the base, is reported as a fork, or 
 - Each source that the final base misses needs `--give-up`.
 - A tail also serves as a bridge: it is read only up to where some log has committed entries again.
 
-Two kinds of committed write are still an ordinary loss, which the plan lists and `--accept-loss` covers. One is a damaged write that no other write follows, since nothing is left of it.
-The other is the last writes of a bucket's newest pack, which no root entry follows. Nearly every bucket ends so, and a flag that is always needed would teach signers to pass it unread.
+One kind of committed write is still an ordinary loss, which the plan lists and `--accept-loss` covers: the last writes of a bucket's newest pack, which no root entry follows.
+Nearly every bucket ends so, and a flag that is always needed would teach signers to pass it unread. That they are lost at all is [an open bug](../checks/history-of-0.6.0.md).
 
 ## What was tried
 
@@ -23,7 +23,7 @@ The other is the last writes of a bucket's newest pack, which no root entry foll
 |---|---|
 | compare sizes | 42 of 50 pools with a deposed leader and a holed disk lost saved writes, or asked for no `--give-up`. |
 | compare only checkpoints with a known root | All 50 passed, but a long tail still hid a bucket's snapshot. |
-| demand `--give-up` for every miss | It also demanded it for an export whose last write is damaged, where no better plan can exist. |
+| demand `--give-up` for every miss | It also demanded it for an export whose last write is damaged. We excused that case at first, [which was wrong](../bugs/recovery/damaged-last-write-passes-for-loss.md). |
 | never take a tail | Not tried. A voter stores a certificate only with its next sync, so nearly every recovery would lose saved writes. |
 | one reader of history for nodes and plans | Not built. A node checks pieces against a root that it knows, and a plan must find the root. Of the pool's 2,062 lines, 1,387 read formats that must stay readable. |
 

@@ -89,13 +89,15 @@ func TestWritesPastAHoleMustBeGivenUpByName(t *testing.T) {
 	}
 }
 
-func TestADamagedLastWriteOfAnExportIsAKnownLoss(t *testing.T) {
+func TestADamagedLastWriteMustBeGivenUpByName(t *testing.T) {
 	h := newHistory(t, 40, cargo)
 	export := h.export(newPath(t), 39)
 	h.damage(export, 39, flipBit)
-	if plan, _ := h.mustKeep(38, export); doubts(plan, export) || len(plan.Losses) != 1 || !plan.Losses[0].Saved {
+	if plan, _ := h.mustKeep(38, export); !doubts(plan, export) || len(plan.Losses) != 1 || !plan.Losses[0].Saved {
 		t.Error(plan.Objections())
 	}
+	plan, _ := h.mustKeep(39, export, h.export(newPath(t), 39)) // So a better plan can exist.
+	check(t, recovery.CheckGivenUp(plan.Objections(), nil), "")
 }
 
 func TestAVolumeThatIsAwayIsNotTakenForEmpty(t *testing.T) {

@@ -9,6 +9,6 @@
 **Fix.** The base ends at the last checkpoint before a hole that no source fills and no state passes. A damaged last write is a loss. Sound writes past the hole
 must be given up by name, since one more copy would save them. A pool that gives nothing but the genesis is still refused. See [the account of this kind](ops4-plan-drops-log-past-rift.md).
 
-**Tests.** `TestADamagedLastWriteOfAnExportIsAKnownLoss` and `TestWritesPastAHoleMustBeGivenUpByName` fail on the old code.
+**Tests.** `TestWritesPastAHoleMustBeGivenUpByName` fails on the old code. A damaged last write [now needs `--give-up` too](damaged-last-write-passes-for-loss.md).
 
 **Cost.** `recover plan` now exits 0 for a pool with a hole, and the refusal comes from `recover sign`.

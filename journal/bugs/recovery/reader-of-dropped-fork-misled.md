@@ -16,7 +16,7 @@ So it may be told to undo too much, and never too little. The excess is at most 
 - To take roots from each event's path. The pages of a member's feed have no paths.
 - To refuse a cursor within the base unless a proved root lies past it. That would stop lagging readers after an ordinary recovery, which the manual promises to go on.
 
-**What the trail cannot show** (`fork-past-last-root`). A cursor within the base goes on if the fork began after the last root that its profile has within the base. An ordinary loss leaves that profile the same evidence.
+**What the trail cannot show** (`fork-past-last-root`). A cursor within the base goes on if the fork began after the last root that its profile has within the base. An ordinary loss leaves that profile the same evidence. It is [an open bug](../../checks/history-of-0.6.0.md), since the last rejected option would end it.
 A cursor that another profile has read is judged by the order alone.
 
 **Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
