@@ -18,6 +18,7 @@ type Amount struct {
 	// Tolerance is in percent. If it is empty, that of the issue stays. Once an amendment has taken effect
 	// the ledger cannot tell what it is, so it must be given, unless the credit never had one.
 	Tolerance string
+	Currency  string // of Original, if it is known; an MT707 or an MT700 in another is then refused
 }
 
 // Cap returns the cap that the amount gives, taking an empty tolerance as none.

@@ -35,7 +35,7 @@ func (s actionSaver) fillCreditIssue(ctx context.Context, a *Action, e *trade.Ev
 // fillAmendmentFromFile is fillAmendment for an action whose file is an MT707, or an MT700 that restates the credit.
 func (s actionSaver) fillAmendmentFromFile(ctx context.Context, a *Action, e *trade.Event, credit *Credit) error {
 	_, number, _ := strings.Cut(credit.ID, "/")
-	given := document.Amendment{Number: number, Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance}
+	given := document.Amendment{Number: number, Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance, Currency: a.Amount.Currency}
 	past, err := s.timeline.termsAt(ctx, credit, e.Version)
 	switch {
 	case isLost(err) && credit.hasTermsOf(e.Version):
@@ -52,7 +52,7 @@ func (s actionSaver) fillAmendmentFromFile(ctx context.Context, a *Action, e *tr
 		objection = fmt.Errorf("the cap is given as %v, but the %s makes it %v", a.Cap, a.File.Credit.Name(), terms.Cap)
 	}
 	if a.Amount.New != "" && a.Amount.Tolerance == "" {
-		e.Cap, _ = Amount{a.Amount.New, a.Amount.Original, given.OldTolerance}.Cap() // normalize has checked the amounts
+		e.Cap, _ = Amount{New: a.Amount.New, Original: a.Amount.Original, Tolerance: given.OldTolerance}.Cap() // normalize has checked the amounts
 	}
 	e.Expiry, e.Cap = cmp.Or(e.Expiry, given.InForce.Expiry), cmp.Or(e.Cap, given.InForce.Cap)
 	return s.takeTerms(ctx, a, e, terms, objection)

@@ -92,12 +92,16 @@ func (c *CreditMessage) expiryFor(given entry.Time) (entry.Time, error) {
 // toleranceFor returns "" if an amendment leaves the tolerance as it is, and none is given.
 func (c *CreditMessage) toleranceFor(given string) (string, error) {
 	switch order := compareDecimals(given, c.Tolerance); {
-	case given == "" && c.Tolerance == "" && !c.Amendment:
-		return "", fmt.Errorf("the MT700 has no field 39A, and its field %s may allow a tolerance in words, so the tolerance %w, even if it is 0", c.AllowsMore, ErrTermNeeded)
+	case given == "" && c.hasToleranceInWords():
+		return "", fmt.Errorf("the %s has no field 39A, and its field %s may allow a tolerance in words, so the tolerance %w, even if it is 0", c.Name(), c.AllowsMore, ErrTermNeeded)
 	case given == "" || c.Tolerance == "" || order == 0 || order > 0 && c.AllowsMore != "":
 		return cmp.Or(given, c.Tolerance), nil
 	}
 	return "", fmt.Errorf("the tolerance is given as %.40s%%, but by field 39A the %s allows %s%%", given, c.Name(), c.Tolerance)
+}
+
+func (c *CreditMessage) hasToleranceInWords() bool {
+	return c.Tolerance == "" && c.AllowsMore != "" && c.AllowsMore != "39C"
 }
 
 // ratOf returns a plain decimal's value, and 0 for "".
@@ -137,6 +141,7 @@ type Amendment struct {
 	Number                      string
 	Expiry                      entry.Time // 0 if it is not given
 	Amount, Original, Tolerance string     // each is empty if it is not given
+	Currency                    string     // of the Original, if that is known
 
 	InForce      trade.CreditTerms
 	OldTolerance string // empty if the ledger's caps do not tell
@@ -170,8 +175,11 @@ func (c *CreditMessage) CheckAmends(number string, expiry entry.Time) error {
 
 func (c *CreditMessage) amendCap(a Amendment) (trade.Share, error) {
 	statesAmount := c.Amount+c.Increase+c.Decrease != ""
-	if !statesAmount && c.Tolerance+a.Amount+a.Tolerance == "" {
+	if !statesAmount && c.Tolerance+a.Amount+a.Tolerance == "" && !c.hasToleranceInWords() {
 		return a.InForce.Cap, nil
+	}
+	if statesAmount && a.Currency != "" && a.Currency != c.Currency {
+		return 0, fmt.Errorf("the amount of the %s is in %s, but the credit was issued in %s", c.Name(), c.Currency, a.Currency)
 	}
 	if statesAmount && a.Original == "" {
 		return 0, fmt.Errorf("the %s states an amount, and the ledger counts in shares, so the credit's original amount %w", c.Name(), ErrTermNeeded)

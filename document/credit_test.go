@@ -202,6 +202,7 @@ func TestAnIssueIsHeldToItsMT700(t *testing.T) {
 func TestAnAmendmentIsHeldToItsMessage(t *testing.T) {
 	const original, increase, date = "148230", ":32B:USD14823,00\n", ":31D:470630SANTOS\n"
 	longer, wider := edited(mt707, increase, ""), edited(mt707, increase, ":39A:10/10\n")
+	inWords := edited(mt707, increase, ":47B:/ADD/A TOLERANCE OF 2 PCT APPLIES\n")
 	for _, c := range []struct {
 		text    string
 		amended bool // to 110% of the original amount
@@ -217,7 +218,11 @@ func TestAnAmendmentIsHeldToItsMessage(t *testing.T) {
 		{mt707, true, Amendment{Original: original, Amount: "177876", Tolerance: "5"}, "126% until"},
 		{edited(mt707, increase, increase+":34B:USD177876,\n:39A:0/0\n"), true, Amendment{Original: original}, "120% until"},
 		{wider, true, Amendment{Original: "100", Amount: "110"}, "121% until"},
+		{inWords, false, Amendment{Tolerance: "2"}, "102% until"},
+		{edited(mt707, increase, ":39C:FREIGHT\n"), false, Amendment{}, "105% until"},
 
+		{inWords, false, Amendment{}, "error: field 47B may allow a tolerance in words"},
+		{edited(inWords, date, increase), false, Amendment{Original: original}, "error: field 47B may allow a tolerance in words"},
 		{mt707, false, Amendment{}, "error: original amount must be given"},
 		{mt707, true, Amendment{Original: original}, "error: new amount must be given"},
 		{mt707, false, Amendment{Original: original, Amount: "14823"}, "error: adds USD 14823.00 in field 32B"},

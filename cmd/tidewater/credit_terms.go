@@ -108,6 +108,7 @@ func (f *amountFlags) read() (client.Amount, error) {
 			return client.Amount{}, wrongCall("--original-from: %w", err)
 		}
 		f.event.input = append(f.event.input, f.original...)
+		return client.Amount{New: f.amount, Original: f.original, Currency: file.Credit.Currency}, nil
 	case f.amount != "" && f.original == "":
 		return client.Amount{}, wrongCall("--amount needs --original, or --original-from with the credit's MT700")
 	}

@@ -39,6 +39,8 @@ func TestACreditCannotContradictItsMessages(t *testing.T) {
 	d := newDesk(t)
 	d.write("other", strings.ReplaceAll(d.read("samples/mt700.txt"), "0042", "0043"))
 	d.write("second", strings.ReplaceAll(d.read("samples/mt707.txt"), ":26E:1", ":26E:2"))
+	d.write("yen", strings.ReplaceAll(d.read("samples/mt707.txt"), "USD", "JPY"))
+	d.write("restated", strings.ReplaceAll(d.read("samples/mt700.txt"), "USD", "EUR"))
 	d.script(swiftShorthand.Replace(`
 		bank1    2 $ISSUE samples/credit.txt --number A => expiry must be given
 		bank1    1 $ISSUE samples/mt700.txt --number A --expiry 2049-01-01 --tolerance 90 => field 20; field 31D; field 39A
@@ -54,6 +56,8 @@ func TestACreditCannotContradictItsMessages(t *testing.T) {
 		bank1    1 credit amend $C --file samples/mt707.txt => original amount must be given
 		bank1    1 credit amend $C --file samples/mt707.txt $FROM --amount 14823 => adds USD 14823.00
 		bank1    1 credit amend $C --file other $FROM => field 20
+		bank1    1 credit amend $C --file yen $FROM => is in JPY; issued in USD
+		bank1    1 credit amend $C --file restated $FROM => is in EUR; issued in USD
 		bank1    0 credit amend $C --file samples/mt707.txt $FROM
 		shipper2 0 credit accept $C
 		bank1    0 credit amend $C --file samples/mt707.txt $FROM --version 1 => Already saved

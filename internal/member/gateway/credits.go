@@ -52,8 +52,10 @@ func (m Amount) read(credit string) (amount client.Amount, err error) {
 		if m.Original, err = file.OriginalAmount(credit); err != nil {
 			return amount, malformed(`"original_from": %v`, err)
 		}
+		amount.Currency = file.Credit.Currency
 	}
-	return client.Amount{New: m.Amount, Original: m.Original}, nil
+	amount.New, amount.Original = m.Amount, m.Original
+	return amount, nil
 }
 
 // share returns the share of a drawing.

@@ -26,6 +26,8 @@ func (w *world) swiftMessages(t *testing.T) {
 	amendment := at(id, 1, object{"file": sample("mt707.txt")})
 	bank.send(t, "/v1/credits/amend", amendment).is(t, 400, "refused", "malformed", "original amount must be given")
 	amendment["original_from"] = mt700
+	inYen := at(id, 1, object{"file": file(":20:LC-2027-0042\n:21:NONREF\n:26E:1\n:32B:JPY14823,\n"), "original_from": mt700})
+	bank.send(t, "/v1/credits/amend", inYen).is(t, 400, "refused", "malformed", "is in JPY")
 	w.twice(t, "bank3", "/v1/credits/amend", amendment)
 	w.as("shipper2").ok(t, "/v1/credits/accept", at(id, 2))
 	drawing := w.as("shipper2").ok(t, "/v1/credits/present", object{"id": id, "amount": "74115", "original_from": mt700}, keyHeader, "half")["drawing"]
