@@ -48,7 +48,7 @@ type Action struct {
 type Done struct {
 	*Saved
 	Event trade.Event // with every blank filled
-	Void  bool        // an issue that had been saved before, and whose bill has been voided since
+	Void  bool        // an issue that had been saved before, and whose bill has been voided or replaced since
 	Late  bool        // an event of a drawing that was presented after its credit's expiry
 	// File is what the event commits to: the action's, or the transport document inside an issuance request.
 	File *document.Document

@@ -30,7 +30,7 @@ func (s actionSaver) issueBill(ctx context.Context, a *Action, done *Done) (err 
 	if err != nil {
 		return savedButUnread(ctx, done.Saved, "whether the bill has been voided since", err)
 	}
-	if done.Void = bill.State == trade.Void || bill.IssuedAt != done.Position; done.Void && asksForLive {
+	if done.Void = bill.State == trade.Void || bill.State == trade.Replaced || bill.IssuedAt != done.Position; done.Void && asksForLive {
 		return errorf(WrongCall, RuleVoid, "this document was issued at position %d, and has just been voided: name version %d to get the old receipt", done.Position, e.Version)
 	}
 	return nil
@@ -73,6 +73,9 @@ func (s actionSaver) versionToIssue(ctx context.Context, issue *trade.Event) (ve
 		case bill.State == trade.Void:
 			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and bill %s is now void: name version %d to issue it again, or version %d to get the old receipt",
 				event.Position, bill.ID, bill.Version, event.Write.Version), nil
+		case bill.State == trade.Replaced:
+			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and is void, since bill %s has been replaced: name version %d to get the old receipt",
+				event.Position, bill.ID, event.Write.Version), nil
 		case bill.IssuedAt != event.Position:
 			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and is void, since bill %s was issued anew at position %d: name version %d to get the old receipt",
 				event.Position, bill.ID, bill.IssuedAt, event.Write.Version), nil

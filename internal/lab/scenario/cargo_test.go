@@ -129,6 +129,8 @@ func TestAReplacementDoesWhatItsRequestsList(t *testing.T) {
 		bank1 0 bill surrender shipper1/OLD --for amendment
 		shipper1 1 bill replace shipper1/OLD --file WRONG.json --number WRONG --blank => OTHER
 		shipper1 0 bill replace shipper1/OLD --file NEW.json --number NEW --blank --receipts parts
+		shipper1 2 bill issue --file samples/cover.txt --number OLD --holder bank1 --blank => has been replaced; version 0
+		shipper1 0 bill issue --file samples/cover.txt --number OLD --holder bank1 --blank --version 0 --json => "void":true
 		bank1 0 bill show shipper1/NEW => active`)
 }
 
