@@ -127,9 +127,7 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 	if err != nil {
 		return nil, &ActionError{Err: err, Again: a}
 	}
-	for _, issue := range done.Issues {
-		issue.Saved = done.Saved
-	}
+	done.shareWithIssues()
 	return done, nil
 }
 

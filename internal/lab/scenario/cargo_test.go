@@ -104,7 +104,8 @@ func TestABillStaysWithItsCreditThroughReimbursementAndSplit(t *testing.T) {
 		shipper1 0 member controls --needs-approval bill.issue
 		shipper1 3 bill replace shipper1/E --merge shipper1/W --file merged.txt --number M --consignee bank5 => --bill-versions 2
 		shipper1 1 instruction approve $(tidewater instruction list | grep -o 'shipper1/[A-Z0-9]*' | head -1) --as checker --file other.txt => not approved
-		shipper1 0 instruction approve $(tidewater instruction list | grep -o 'shipper1/[A-Z0-9]*' | head -1) --as checker --file merged.txt --receipts parts
+		shipper1 0 instruction approve $(tidewater instruction list | grep -o 'shipper1/[A-Z0-9]*' | head -1) --as checker --file merged.txt --receipts parts --receipt approved.json
+		bank5 0 verify approved.json --file merged.txt => matches
 		bank3 0 bill dossier --file merged.txt --proof parts/M.json --out merged.json => consigned to bank5
 		bank5 3 verify merged.json --json => "replaces":["shipper1/E","shipper1/W"]
 		bank3 0 feed --json => "outcome":"void"
@@ -128,7 +129,8 @@ func TestAReplacementDoesWhatItsRequestsList(t *testing.T) {
 		shipper1 1 bill replace shipper1/OLD --file NEW.json --number NEW --blank => surrendered for amendment
 		bank1 0 bill surrender shipper1/OLD --for amendment
 		shipper1 1 bill replace shipper1/OLD --file WRONG.json --number WRONG --blank => OTHER
-		shipper1 0 bill replace shipper1/OLD --file NEW.json --number NEW --blank --receipts parts
+		shipper1 0 bill replace shipper1/OLD --file NEW.json --number NEW --blank --receipt new.json
+		bank1 0 verify new.json --file NEW.json
 		shipper1 2 bill issue --file samples/cover.txt --number OLD --holder bank1 --blank => has been replaced; version 0
 		shipper1 0 bill issue --file samples/cover.txt --number OLD --holder bank1 --blank --version 0 --json => "void":true
 		bank1 0 bill show shipper1/NEW => active`)
