@@ -263,6 +263,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Can states that are damaged in the same rows be mended?](checks/same-rows-limit.md) | One wrong bit can, and so can damage after a snapshot. A destroyed page cannot. |
 | [Half an hour of mixed faults between regions](checks/half-hour-between-regions.md) | no loss or wrong answer, and 15 late spells |
 | [Six cases that were said to be beyond any fix](checks/limits-of-liars.md) | the arguments for the limits of liars, clones and old keys, of which one is refuted |
+| [The trade of version 6, used as a bank would](checks/trade-of-version-6.md) | across an upgrade, faults and a recovery; four fixes and one open bug |
 
 ## Measurements
 

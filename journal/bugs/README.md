@@ -604,6 +604,8 @@ Bills, credits, documents and bulk issue.
 - [A paid bill was paid for again under new numbers](trade/paid-again-under-new-numbers.md)
 - [The feed did not say what an acceptance made of its bill](trade/accept-hid-its-outcome.md)
 - [A credit was saved on terms that its MT700 contradicts](trade/credit-contradicts-its-file.md)
+- [An amendment ignored its currency, and a tolerance in words](trade/amendment-ignored-currency-and-words.md)
+- [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 
 ## Governance
 
