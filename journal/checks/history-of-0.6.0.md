@@ -1,7 +1,7 @@
 # Keepers, losses and recoveries in 0.6.0
 
 A model that did not write the code followed the manual with the unchanged programs, on four real nodes and SeaweedFS. Each story ran once, on four busy cores.
-The ledgers had up to 570,000 entries, and the load was `bench` at 100 to 200 writes a second.
+The ledgers had up to 570,000 entries, and the load was `bench` at 100 to 1,000 writes a second.
 
 ## What held
 
@@ -14,6 +14,7 @@ No saved write was lost unannounced, `bench` saw no wrong or unknown answer, and
 | Both keepers have one bundle damaged. Later a vote adds two nodes that drop, while the bucket is emptied. | Both mended. The history then outlived the bucket and both keepers. |
 | Both keepers set `keep_bytes`, one is wiped, and a third node is killed. They go back, four times over. | Each time, every pack came back to at least three disks. |
 | Two recoveries in a row, from disks and buckets, the second after a kill under load. | A void payment was made again. A cursor within the base went on and equalled a new feed, and one past it was refused. |
+| A recovery leaves a void pack in a shared bucket. A second pools that bucket, and a third replaces the second. | Audits and plans passed over the void pack. Each receipt was valid or void as it should be, and a feed was told what to undo. |
 | A loss is accepted, and the ledger is recovered from one bucket, and then from a disk. | Both worked. The bucket's snapshot was older than the vote, so the members had to vote again. |
 | A ledger of 0.5.0 is upgraded, and recovered from before its vote for version 6. | A running gateway went on, and the vote passed again. |
 
@@ -37,4 +38,4 @@ An order's time both tells the two histories apart and sets ledger time, and `pr
 
 ## Not tried
 
-Twelve voters, high load, full disks, a real fork, `--replaces`, an HSM, credits other than those of `bench`, and packs that 0.5.0 had dropped.
+Twelve voters, high load, full disks, a real fork, an HSM, credits other than those of `bench`, and packs that 0.5.0 had dropped.
