@@ -46,7 +46,8 @@ func plan() ([]job, error) {
 		// The detector slows a node tenfold, and the suite still holds it to 2 s. One scenario keeps 2 to 6 cores busy.
 		{"race-faults-1", 12, race + test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
 		{"race-faults-2", 12, race + test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
-		{"simulator", 8, test + "./internal/lab/sim; " + test + "./internal/lab/sim -run Planted -planted.quick"},
+		{"simulator", 4, test + "./internal/lab/sim"},
+		{"planted", 4, test + "./internal/lab/sim -run Planted -planted.quick"},
 		{"nodes", 12, test + "-p 32" + nodes},
 		{"race-nodes", 12, race + test + "-p 32" + racedNodes},
 		{"scripts", 8, "scripts/known-issues"},

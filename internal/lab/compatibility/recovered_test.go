@@ -62,7 +62,7 @@ func finishWhatWaited(t *testing.T, release string) {
 func TestBucketsThat040FilledServeThisRelease(t *testing.T) {
 	effort.Long(t)
 	server, old := buckettest.Real(t), earlier(t, "0.4.0")
-	n := revive(t, "testdata/networks/0.4.0.tar.gz", "")
+	n := revive(t, "testdata/networks/0.4.0.tar.gz", "0.5.0") // which that network has accepted
 	n.startAll(old)
 	check(t, n.Down())
 	n.runOn(old, "generate --dir net --bills 270000")

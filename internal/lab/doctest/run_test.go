@@ -139,7 +139,7 @@ func runScript(t *testing.T, folder, commands string) {
 	}
 	environment := append(os.Environ(), "TIDEWATER_AS=", "CHECKOUT="+root, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
 	if strings.Contains(commands, "$NEXT_RELEASE") {
-		environment = append(environment, "NEXT_RELEASE="+localnettest.Release(t, "0.6.0"))
+		environment = append(environment, "NEXT_RELEASE="+localnettest.Release(t, "0.7.0"))
 	}
 
 	localnettest.TakeTurnByDefault(t)

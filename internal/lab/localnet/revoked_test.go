@@ -35,10 +35,10 @@ func TestSavedWriteIsNotCalledRefusedOnceItsKeyIsRevoked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := c.Write(within(t), issue); client.ResultOf(err) != client.NotNow {
+	if _, err := c.Write(within(t), issue); client.ResultOf(err) != client.Unknown {
 		t.Errorf("the saved issue, sent again: %v", err)
 	}
-	if _, err := c.Do(within(t), transfer); client.ResultOf(err) != client.NotNow {
+	if _, err := c.Do(within(t), transfer); client.ResultOf(err) != client.Unknown {
 		t.Errorf("an action whose preparing read is turned away: %v", err)
 	}
 }
