@@ -21,7 +21,7 @@ func (d Doubt) Undecided(date, deadline entry.Time) *Denial {
 	if d.Passed(date, deadline) || date+d.Ahead <= deadline {
 		return nil
 	}
-	denial := NotNow(RuleClocksDisagree, "the clocks disagree on whether %v has passed: the signer's, the voters' and ledger time range from %v to %v. "+
+	denial := NotNow(RuleClocksDisagree, "the clocks disagree on whether %v has passed: the signer's, the voters', the members' and ledger time range from %v to %v. "+
 		"Check this machine's clock; 'tidewater status' names the others", deadline, date-d.Behind, date+d.Ahead)
 	denial.Deadline = deadline
 	return denial

@@ -54,12 +54,15 @@ type Pulse struct {
 	Crowded bool
 	// Settled is the committed ledger time, which no later entry goes back on. It is 0 until requests may have extras, and unless the client has asked.
 	Settled entry.Time
+	// Disputed is a time that two members' clocks have reached, though the voters' have fallen back. It is normally 0, and comes only with Settled.
+	Disputed entry.Time
 }
 
 // The flags with which a Pulse may end.
 const (
 	pulseCrowded = 1 << iota
 	pulseSettled
+	pulseDisputed
 )
 
 // Append appends the reply.
@@ -68,9 +71,12 @@ func (p *Pulse) Append(b []byte) []byte {
 	if b = entry.AppendTime(p.append(b), p.Time); p.Crowded {
 		flags = pulseCrowded
 	}
-	if p.Settled != 0 {
+	switch {
+	case p.Settled != 0 && p.Disputed != 0:
+		return entry.AppendTime(entry.AppendTime(append(b, flags|pulseSettled|pulseDisputed), p.Settled), p.Disputed)
+	case p.Settled != 0:
 		return entry.AppendTime(append(b, flags|pulseSettled), p.Settled)
-	} else if p.Crowded {
+	case p.Crowded:
 		return append(b, flags)
 	}
 	return b
@@ -81,11 +87,13 @@ func ParsePulse(b []byte) (Pulse, error) {
 	r := entry.NewReader(b)
 	p := Pulse{Outlook: readOutlook(&r), Time: r.Time()}
 	if r.Len() > 0 {
-		flags := r.Below(2 * pulseSettled)
+		flags := r.Below(2 * pulseDisputed)
 		if p.Crowded = flags&pulseCrowded != 0; flags&pulseSettled != 0 {
-			p.Settled = r.Time()
+			if p.Settled = r.Time(); flags&pulseDisputed != 0 {
+				p.Disputed = r.Time()
+			}
 		}
-		if flags == 0 || flags&pulseSettled != 0 && p.Settled == 0 {
+		if flags == 0 || flags&pulseSettled != 0 && p.Settled == 0 || flags&pulseDisputed != 0 && p.Disputed == 0 {
 			r.Failf("it spells out a field that is zero")
 		}
 	}

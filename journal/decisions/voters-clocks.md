@@ -36,19 +36,44 @@ The study rejected that veto, and so gave a wrong verdict in one story that 0.5.
 - After an outage, two members with slow clocks make every deadline within their error wait until a clock is set. Release 0.5.0 decided those at once if the slow members were a minority.
 - The nodes pass the members' clocks on unsigned, so one dishonest node can claim the same. That lasts until 10 minutes after it is shunned.
 - With no outage and no step of the voters' clocks there is no hold, so slow members delay nothing.
+- Release 0.5.0 took no writes for up to an hour after a jump of over a day. So in that hour one member is enough to hold a lapse back, and one slow member can delay lapses for as long.
+
+## Two members can keep a deadline from reopening
+
+A hold leaves lapses unrecorded, so they [came open again](../bugs/consensus/held-lapse-reopens.md) when the voters' clocks fell back. Now two members' clocks stop that, while the voters are behind the log's dates. We weighed three other rules:
+
+- Calling nothing open before the log's latest date needs no members. But after fast voters are set right, every deadline would wait for as long as they had been fast, with all clocks right.
+- Letting two members dispute at any time would also cover voters that start slow after an outage. But two members, or one dishonest node, could then stop every credit and every vote of a sound network.
+- Letting one member dispute gives that power to a single member, for a year after the voters were a year fast.
+
+The cost is that two fast members, or a dishonest node, have that power once half of the voters have been fast and are set right. It lasts for as long as those were ahead, and no vote ends it.
+During a hold they can delay the deadlines of the next 5 minutes.
 
 ## What else is worse than in 0.5.0
 
 - While half of the voters are fast, writes have fast dates, even beside right members. The receipt has the signer's clock too, and `--max-age` goes by that.
 - In an odd set's bare majority, one wrong clock makes the deadlines within its error wait. If it is over 5 minutes slow, dates stand still.
-- If every clock is a year fast, the signer's too, a deadline passes at once. Release 0.5.0 first took no writes for 25 minutes, also after a real outage. A vote now undoes the harm.
+- If the voters and the signer are a year fast, and no right member is connected, a deadline passes at once. Release 0.5.0 first took no writes for 25 minutes, also after a real outage. A vote now undoes the harm.
+- If the voters and a signer fall back during a hold, and fewer than two right members are connected, a lapse that no call has recorded is open again. Release 0.5.0 had made it final, also when the voters had been fast.
 - During a hold a root entry proves no present time. A client whose clock is over 10 minutes slow, and that reaches only one untrusted node, cannot write until the hold ends.
 - A recovery order is dated after every write that it keeps, since verifiers call later dates void. If fast clocks have left such dates, the order carries ledger time there, and no vote takes it back.
 
 ## The limit
 
-If the signer's clock and half of the voters' are wrong together, and no two members know better, the verdict is wrong. Shift the true time, and the same messages come from a network in which those clocks are right, and the few others are wrong or down.
+If the signer's clock and half of the voters' are wrong together, the verdict can be wrong. Shift the true time, and the same messages come from a network in which those clocks are right, and the few others are wrong or down.
 There the verdict is right, and must come within 2 s. So no rule can tell the two apart.
+
+Right members narrow that. These stories are left, each with a twin in which the nodes have the same disks, read the same clocks and get the same messages:
+
+| the story | its twin | what the twin demands |
+|---|---|---|
+| Voters and signer start a year fast, and no right member is connected. | The ledger was off for a year, and all clocks are right. | Nothing waits. Release 0.5.0 waited 25 minutes in both. |
+| They fall back during a hold, and no right member is connected. | They were fast, and have been set right. | Nothing waits. Release 0.5.0 was right in the story, and wrong in the twin. |
+| Either way they are wrong, against one right member. | That member alone is wrong. | One member holds up no other, except for an hour after a jump of over a day. |
+| They start slow after an outage, against two right members. | There was no outage, and two members are fast or one node lies. | Those cannot stop a sound network. Release 0.5.0 is wrong in this story too. |
+
+The simulator tells an outage as a step of every right clock, so each pair is one run there: compare `TestASignerAndAllVotersAreFastTogether` with `TestWithRightClocksNothingWaitsAfterAnOutage`.
+In the first two rows no rule can do better without a wait for right clocks. The last two are choices, since a rule could buy those verdicts with the others' time.
 
 ## Options that the study rejected
 
@@ -67,4 +92,4 @@ There the verdict is right, and must come within 2 s. So no rule can tell the tw
 ## How it is checked
 
 `verdicts_test.go` in the simulator tells each story both ways: the voters are fast, or the ledger was off. Two random runs in five set any number of voters' and members' clocks to any time, up to 40 days ahead or 20 years behind.
-Signers with any clock then ask about deadlines, and the checker holds each verdict to the promise. On real nodes there are `time_test.go` in `localnet/safety`, and the fault suite's `wrong-start`.
+Signers with any clock then ask about deadlines, and the checker holds each verdict to the promise. `against_version5_test.go` has the stories that release 0.5.0 got right and this design first did not. On real nodes there are `time_test.go` in `localnet/safety`, and the fault suite's `wrong-start`.

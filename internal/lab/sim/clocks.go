@@ -123,6 +123,8 @@ func (w *world) checkVerdict(p *process, due, skew time.Duration) {
 		fail("deadline", "%s says that a deadline in %v has passed, for a signer that is off by %v", p.name, due, skew)
 	case v == isOpen && (skew-clockError > due || !w.halfOfASet(func(id int) bool { return w.slowest[id]-2*clockError <= due })):
 		fail("deadline", "%s says that a deadline in %v is open, for a signer that is off by %v", p.name, due, skew)
+	case v == isOpen && w.rightGateways && due < -governance.DateSlack-4*clockError:
+		fail("deadline", "%s says that a deadline in %v is open, against two members with right clocks", p.name, due)
 	}
 	if ahead := p.state.Time() - w.trueTime(); w.rightGateways && ahead > entry.Time(0).Add(governance.DateSlack+clockError) {
 		fail("deadline", "at %s ledger time is %d ms ahead, against two members with right clocks", p.name, ahead)

@@ -104,10 +104,19 @@ func TestADeadlineWithinAGapPassesOnlyIfNoTwoMembersContradictThat(t *testing.T)
 				s.expect(s.ledgerLead() <= 0 || c.passes && s.ledgerLead() <= gap/2, "ledger time is %v ahead", s.ledgerLead())
 				s.setClocks(0)
 				s.runFor(2 * time.Second)
-				if s.expectVerdict(gap/2+time.Minute, 0, isOpen); !c.passes {
+				if !c.passes {
 					s.expectDate(0)
 					s.expectLedgerTime(0)
 				}
+				// Two members that stay fast look the same as two that are right, against voters that have fallen back.
+				if fast := slices.DeleteFunc(slices.Clone(s.gateways), func(g gateway) bool { return g.skew == 0 }); len(fast) >= 2 {
+					s.expectVerdict(gap/2+time.Minute, 0, isUndecided)
+					for i := range s.gateways {
+						s.gateways[i].skew = 0
+					}
+					s.runFor(2 * time.Second)
+				}
+				s.expectVerdict(gap/2+time.Minute, 0, isOpen)
 			})
 		})
 		t.Run(name+", and the ledger was off", func(t *testing.T) {
@@ -372,12 +381,31 @@ func TestANodeThatHasJustStartedClaimsNoTime(t *testing.T) {
 
 // The nodes get the same messages as after an outage, in which this verdict is right.
 func TestASignerAndAllVotersAreFastTogether(t *testing.T) {
+	for _, skew := range []time.Duration{gap, year} {
+		t.Run(skew.String(), func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.startAllAhead(skew)
+				s.expectVerdict(skew/2, 0, isUndecided)
+				known.Bug(t, "signer-and-voters-wrong-together", func() error {
+					if s.verdictOn(skew/2, skew) == hasPassed {
+						return known.Symptom("a deadline that is hours or months away has passed")
+					}
+					return nil
+				})
+			})
+		})
+	}
+}
+
+// The nodes get the same messages as when fast voters have been set right, and one member has not. This verdict is then right.
+func TestASignerAndAllVotersFallBackTogether(t *testing.T) {
 	story(t, 3, func(s *stage) {
-		s.startAllAhead(gap)
-		s.expectVerdict(gap/2, 0, isUndecided)
+		s.writeAfterAnOutage(guests(1, gap))
+		s.setClocks(0)
+		s.runFor(3 * time.Second)
 		known.Bug(t, "signer-and-voters-wrong-together", func() error {
-			if s.verdictOn(gap/2, gap) == hasPassed {
-				return known.Symptom("a deadline that is hours away has passed")
+			if s.verdictOn(gap/2, 0) == isOpen {
+				return known.Symptom("a slow signer can use a deadline that passed hours ago")
 			}
 			return nil
 		})

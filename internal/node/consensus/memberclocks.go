@@ -9,9 +9,9 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
-// The members' clocks never move a date. They only say how far ledger time may follow a jump of the voters' clocks.
-// A member need reach only its own node, so each node passes on what it has been told. That is hearsay, so of two
-// reports the earlier counts, and a false one can only make a lapse wait.
+// The members' clocks never move a date. They only say how far ledger time may follow a jump of the voters' clocks, and which
+// deadlines are not open once those have fallen back. A member need reach only its own node, so each node passes on what
+// it has been told. That is hearsay, so of two reports the more cautious counts, and a false one can only make a deadline wait.
 
 // membersKeptFor is how long another node's word of the members' clocks counts. It outlasts that node's restart.
 const membersKeptFor = 10 * time.Minute
@@ -51,7 +51,11 @@ func (m *memberClocks) heard(from string, clocks []MemberClock) {
 	m.reports[from] = r
 }
 
-func (m *memberClocks) offsets() map[string]entry.Time {
+func earlierOf(a, b entry.Time) entry.Time { return min(a, b) }
+func laterOf(a, b entry.Time) entry.Time   { return max(a, b) }
+
+// offsets has one offset for each member, which choose picks among the reports.
+func (m *memberClocks) offsets(choose func(a, b entry.Time) entry.Time) map[string]entry.Time {
 	offsets := map[string]entry.Time{}
 	for member, lead := range m.clock.reading.Told {
 		offsets[member] = m.clock.offsetOf(m.clock.reading.ToldBase + lead)
@@ -59,29 +63,39 @@ func (m *memberClocks) offsets() map[string]entry.Time {
 	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return r.until <= m.clock.reading.Elapsed })
 	for _, r := range m.reports {
 		for _, c := range r.offsets {
-			if earlier, has := offsets[c.Member]; !has || c.Clock < earlier {
-				offsets[c.Member] = c.Clock
+			if other, has := offsets[c.Member]; has {
+				c.Clock = choose(c.Clock, other)
 			}
+			offsets[c.Member] = c.Clock
 		}
 	}
 	return offsets
 }
 
-// bearOut returns the latest offset that some member has reached, and the latest that at most one has not.
-func (m *memberClocks) bearOut() (latest, unopposed entry.Time) {
-	offsets := slices.Sorted(maps.Values(m.offsets()))
-	switch len(offsets) {
-	case 0:
+// bearOut returns the latest offset that some member has reached, and the latest that has fewer than so many opponents.
+func (m *memberClocks) bearOut(opponents int) (latest, unopposed entry.Time) {
+	offsets := slices.Sorted(maps.Values(m.offsets(earlierOf)))
+	switch {
+	case len(offsets) == 0:
 		return 0, entry.MaxClock
-	case 1:
-		return offsets[0], entry.MaxClock
+	case len(offsets) < opponents:
+		return offsets[len(offsets)-1], entry.MaxClock
 	}
-	return offsets[len(offsets)-1], offsets[1]
+	return offsets[len(offsets)-1], offsets[opponents-1]
+}
+
+// reachedByTwo returns the latest offset that two members have reached, or 0.
+func (m *memberClocks) reachedByTwo() entry.Time {
+	offsets := slices.Sorted(maps.Values(m.offsets(laterOf)))
+	if len(offsets) < 2 {
+		return 0
+	}
+	return offsets[len(offsets)-2]
 }
 
 // behind returns the members whose clocks have not reached an offset.
 func (m *memberClocks) behind(offset entry.Time) []string {
-	offsets := m.offsets()
+	offsets := m.offsets(earlierOf)
 	maps.DeleteFunc(offsets, func(_ string, own entry.Time) bool { return own >= offset })
 	return slices.Sorted(maps.Keys(offsets))
 }

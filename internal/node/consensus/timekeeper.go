@@ -19,6 +19,8 @@ const (
 	sameClockWithin = 2 * time.Second
 	// clocksEvery separates clock entries while all is well. It leaves time to gather the next before the dates run out.
 	clocksEvery = governance.DateSlack - time.Minute
+	// After a jump that is longer than this, one member's clock is enough to hold a lapse back for Timing.JumpWait.
+	longJump = 24 * time.Hour
 	// Ledger time begins at 0, and stays near that until a leader knows a majority's clocks. The first real date is no jump.
 	undatedBefore = entry.Time(3600 * 24 * time.Hour / time.Millisecond)
 )
@@ -98,6 +100,8 @@ type timekeeper struct {
 	differsUntil                 time.Duration // until then, the last clock entry stands although it says other than low and high
 	hold                         bool          // the next clock entry should hold ledger time back
 	wanted                       entry.Time    // no offset: the ledger time that deadlines have called for during a hold
+	disputed                     entry.Time    // what two members' clocks had reached, which is costly to find for each request
+	disputedUntil                time.Duration // until then, that stands
 }
 
 func (t *timekeeper) compareClocks(bool) {
@@ -127,7 +131,7 @@ func (t *timekeeper) shouldHold() bool {
 	if ahead <= sameClockWithin || t.log.Time() < undatedBefore {
 		return false
 	}
-	latest, unopposed := t.members.bearOut()
+	latest, unopposed := t.members.bearOut(2)
 	if ahead <= clockSlack {
 		return between(unopposed, t.low) > clockSlack
 	}
@@ -183,7 +187,11 @@ func (t *timekeeper) hearsMembers() bool {
 
 // reach returns the latest time that the members bear out, beside a signer's clock or 0, and whether a hold may pass a deadline.
 func (t *timekeeper) reach(deadline, signed entry.Time) (borneOut entry.Time, passes bool) {
-	latest, unopposed := t.members.bearOut()
+	opponents := 2
+	if between(t.clock.pace, t.low) > longJump && t.clock.since(t.jumpedAt) < t.timing.JumpWait {
+		opponents = 1
+	}
+	latest, unopposed := t.members.bearOut(opponents)
 	latest, unopposed = max(t.clock.timeOf(latest), signed), t.clock.timeOf(unopposed)
 	return min(t.date(), latest, unopposed), min(t.date(), latest.Add(governance.ClockGrace), unopposed.Add(sameClockWithin)) > deadline
 }
@@ -206,8 +214,8 @@ func (t *timekeeper) isDue(deadline entry.Time) bool {
 	return true
 }
 
-// AskTime is for a write whose date and signer's clock are past a deadline, while ledger time is not. If the members'
-// clocks agree, a root entry takes ledger time past it. The result tells whether the write should be sent again.
+// AskTime is for a write whose deadline is for the members' clocks to decide. If they agree with the date and the signer's
+// clock that it has passed, a root entry takes ledger time past it. The result tells whether the write should be sent again.
 func (c *Core) AskTime(deadline, signed entry.Time) bool {
 	t := &c.keeper
 	if _, passes := t.reach(deadline, signed); passes && !t.hearsMembers() {
@@ -218,12 +226,46 @@ func (c *Core) AskTime(deadline, signed entry.Time) bool {
 	return t.hearsMembers()
 }
 
-// High returns a time that half of the voters' clocks have not passed, or 0. It is newer than the one in the log.
+// High returns the time before which no deadline is open, or 0. Half of the voters' clocks have not passed it, by newer
+// word than that in the log. Members that may yet connect count as if they disputed every deadline that they can.
 func (c *Core) High() entry.Time {
+	t := &c.keeper
 	if !c.log.Clocks().InLog() {
 		return 0
 	}
-	return c.clock.timeOf(c.keeper.high)
+	if t.hearsMembers() {
+		return max(c.clock.timeOf(t.high), t.disputable())
+	}
+	return max(c.clock.timeOf(t.high), c.Disputed())
+}
+
+// Disputed returns the time before which two members' clocks keep deadlines from being open, against the voters'. It is normally 0.
+func (c *Core) Disputed() entry.Time {
+	t, k := &c.keeper, &c.clock
+	limit := t.disputable()
+	if limit == 0 || !t.informed() {
+		return 0
+	}
+	if k.now >= t.disputedUntil || t.disputedUntil-t.timing.Heartbeat < t.informedSince+hearMembersFor {
+		t.disputed, t.disputedUntil = t.members.reachedByTwo(), k.now+t.timing.Heartbeat
+	}
+	if between(t.high, t.disputed) <= governance.ClockGrace {
+		return 0
+	}
+	return min(limit, k.timeOf(t.disputed))
+}
+
+// disputable returns how far the members' clocks count against slower voters, or 0. They count as far as the log's dates may have
+// come, and without bound once the voters have clearly fallen back from there. So fast members alone stop no deadline.
+func (t *timekeeper) disputable() entry.Time {
+	dated := t.log.Clocks().LatestDate(t.log.Time())
+	switch behind := between(t.clock.timeOf(t.high), dated); {
+	case !t.log.Clocks().InLog() || behind <= governance.ClockGrace:
+		return 0
+	case behind <= governance.DateSlack+governance.ClockGrace:
+		return dated
+	}
+	return entry.MaxClock
 }
 
 func (t *timekeeper) medianToTell() uint64 {

@@ -64,7 +64,7 @@ func (c *session) pulse() *protocol.Pulse {
 		pulse.Crowded = pace.Crowded && pace.Datagrams // on strands, a stall beyond a proxy looks the same
 	}
 	if hello != nil && hello.Extras {
-		pulse.Settled = c.Pipeline.State.Settled()
+		pulse.Settled, pulse.Disputed = c.Pipeline.State.Settled(), c.Pipeline.Disputed()
 	}
 	return pulse
 }

@@ -61,8 +61,12 @@ func (m *Machine) contextAt(s *signed, date entry.Time) rules.Context {
 	return c
 }
 
-// awaitsLedgerTime tells whether only a hold of ledger time keeps a write's deadline from having passed.
-func (m *Machine) awaitsLedgerTime(s *signed, date entry.Time, denial *rules.Denial) bool {
-	unheld := new(governance.Clocks).Doubt(m.tip.time, date, s.extras.Clock)
-	return denial.Rule == rules.RuleClocksDisagree && denial.Deadline != 0 && unheld.Passed(date, denial.Deadline)
+// awaitsMembers tells whether the members' clocks may yet decide a write's deadline. Either only a hold of ledger time keeps
+// it from having passed, or only the leader's word keeps it from being open.
+func (m *Machine) awaitsMembers(s *signed, date entry.Time, denial *rules.Denial) bool {
+	if denial.Rule != rules.RuleClocksDisagree || denial.Deadline == 0 {
+		return false
+	}
+	unheld, logged := new(governance.Clocks).Doubt(m.tip.time, date, s.extras.Clock), m.tip.clocks.Doubt(m.tip.time, date, s.extras.Clock)
+	return unheld.Passed(date, denial.Deadline) || date+logged.Ahead <= denial.Deadline
 }

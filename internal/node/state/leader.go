@@ -19,7 +19,7 @@ type Leader interface {
 	// AskTime asks for a root entry that takes a hold of ledger time past a deadline, for a signer with a clock, which may be 0.
 	// It tells whether the write should be sent again.
 	AskTime(deadline, signed entry.Time) bool
-	// High is like the one of a clock entry, but of this moment. It may be 0.
+	// High is like the one of a clock entry, but of this moment, and the members' clocks may have raised it. It may be 0.
 	High() entry.Time
 	// Entries returns the ledger up to the request that is being built, or nil if it cannot be read back.
 	Entries() Entries

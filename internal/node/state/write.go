@@ -208,7 +208,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if denial == nil {
 		return outcome
 	}
-	if m.awaitsLedgerTime(s, now, denial) && leader.AskTime(denial.Deadline, s.extras.Clock) {
+	if m.awaitsMembers(s, now, denial) && leader.AskTime(denial.Deadline, s.extras.Clock) {
 		return Outcome{Denial: errOutOfOrder} // it goes again, and so does the rest of its request
 	}
 	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed; mayBeLate && denial.Final {

@@ -121,3 +121,19 @@ func TestAnOfferLapsesInAnOutageAndAVoteUndoesThatIfThereWasNone(t *testing.T) {
 	_, err = buyer.Take(r.within(time.Minute), bill)
 	r.check(err)
 }
+
+// The ledger was off for the gap. Its voters then fall back to before that, and the buyer's clock is as slow.
+func TestTwoRightMembersKeepAnOfferFromReopening(t *testing.T) {
+	r := newRig(t, localnet.Options{})
+	machines := r.runMachines()
+	bill, witnesses := r.offerForAnHour(), []*client.Client{r.clientAhead("bank4", gap), r.clientAhead("bank5", gap)}
+	for _, skew := range []time.Duration{gap, 0} {
+		machines = r.restartAhead(machines, skew)
+		for _, c := range witnesses {
+			r.save(c, c.Profile().Name+skew.String(), "ordinary writes go on")
+		}
+	}
+	slow := r.clientAhead("bank2", 0)
+	r.expectTake(slow, bill, client.NotNow, rules.RuleClocksDisagree)
+	r.expectBill(r.clientAhead("bank1", 0), bill, false, true)
+}
