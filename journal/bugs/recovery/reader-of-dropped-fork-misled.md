@@ -17,6 +17,9 @@ So it may be told to undo too much, and never too little. The excess is at most 
 - To refuse a cursor within the base unless a proved root lies past it. That would stop lagging readers after an ordinary recovery, which the manual promises to go on.
 
 **What the trail cannot show** (`fork-past-last-root`). A cursor within the base goes on if the fork began after the last root that its profile has within the base. An ordinary loss leaves that profile the same evidence. It is [an open bug](../../checks/history-of-0.6.0.md), since the last rejected option would end it.
+[A patch](reader-of-dropped-fork-misled.patch) takes that option, and passes the client's tests of cursors. It is not applied, since two drills fail with it: `TestOnlyAnExportIsLeft` and `TestAFeedHandsOnNothingThatIsKnownToBeVoid`.
+Neither has a fork, and each reader was told to undo its whole history, since its profile had no root within the base. The drills and the bug's test demand opposite answers from the same evidence.
+So either that promise of the manual goes, or the evidence must grow: the order names the fork, or a cursor carries the root at its own position.
 A cursor that another profile has read is judged by the order alone.
 
 **Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
