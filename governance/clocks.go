@@ -36,7 +36,7 @@ type Clocks struct {
 	Resets uint64 `json:"resets,omitempty"`
 	// Peak is the LatestDate before this entry.
 	Peak entry.Time `json:"peak,omitempty"`
-	// Floor is the time of the last recovery order. No reset goes past it, so that dates still tell the histories apart.
+	// Floor is the ledger time that the last recovery order set. No reset goes past it, so that dates still tell the histories apart.
 	Floor entry.Time `json:"floor,omitempty"`
 }
 
@@ -121,7 +121,7 @@ func (c Clocks) store(tx rules.Txn) *Clocks {
 	return &c
 }
 
-// AfterOrder returns the clocks after a recovery order of a time.
+// AfterOrder returns the clocks after a recovery order that sets a ledger time.
 func (c *Clocks) AfterOrder(tx rules.Txn, at entry.Time) *Clocks {
 	if !c.InLog() {
 		return c

@@ -20,6 +20,16 @@ type Recovery struct {
 	Ended []entry.NodeSet `json:"ended,omitempty"`
 	// Certificate is that of the base's first checkpoint, unless that is the genesis or an earlier order.
 	Certificate *entry.Certificate `json:"certificate,omitempty"`
+	// LedgerTime is where ledger time goes on, if fast clocks have left dates in the base that force the plan's own time past that.
+	LedgerTime entry.Time `json:"ledger_time,omitempty"`
+}
+
+// TimeAfter returns the ledger time that a plan sets. No entry that follows its order is dated earlier.
+func TimeAfter(p *entry.Plan) entry.Time {
+	if r, err := DecodeRecovery(p.Details); err == nil && r.LedgerTime != 0 {
+		return r.LedgerTime
+	}
+	return p.Time
 }
 
 // Encode returns a plan's Details.

@@ -83,7 +83,7 @@ type recoverySummary struct {
 func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recoverySummary {
 	return &recoverySummary{
 		From:   p.From,
-		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: p.Time,
+		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: governance.TimeAfter(&p.Plan),
 		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Signers: p.Signers, Bears: governance.BearsDishonestMember(p.Set),
 		Losses: append([]recovery.Loss{}, p.Losses...), Sources: p.Sources, Objections: objections,
 	}

@@ -22,7 +22,7 @@ A bucket's snapshot from `snapshot_days` is of no use to a recovery until the bu
 
 ## What did not
 
-**`recovery-carries-time-ahead`.** Three voters in a test's process started 20 hours fast, saved one write, and were set right. The hold worked, and an offer stayed open. A later recovery, with every clock right, was dated 20 hours ahead, and the offer lapsed.
+**`recovery-carries-time-ahead`**, [since fixed](../bugs/recovery/recovery-carries-time-ahead.md). Three voters in a test's process started 20 hours fast, saved one write, and were set right. The hold worked, and an offer stayed open. A later recovery, with every clock right, was dated 20 hours ahead, and the offer lapsed.
 An order's time both tells the two histories apart and sets ledger time, and `propose time` stops at it. A fix must part those two uses. The planner's clock also sets that time, and signers let it be 10 minutes fast; that was read and not run.
 
 **`plan-takes-no-entry-from-receipt`.** An export had one damaged write, whose receipt was pooled too. The base ended before it, and lacked ten saved writes. A disk loses 32 entries at a time, so receipts would seldom be enough there.

@@ -56,7 +56,7 @@ During a hold they can delay the deadlines of the next 5 minutes.
 - If the voters and the signer are a year fast, and no right member is connected, a deadline passes at once. Release 0.5.0 first took no writes for 25 minutes, also after a real outage. A vote now undoes the harm.
 - If the voters and a signer fall back during a hold, and fewer than two right members are connected, a lapse that no call has recorded is open again. Release 0.5.0 had made it final, also when the voters had been fast.
 - During a hold a root entry proves no present time. A client whose clock is over 10 minutes slow, and that reaches only one untrusted node, cannot write until the hold ends.
-- A recovery order is dated after every write that it keeps, since verifiers call later dates void. If fast clocks have left such dates, the order carries ledger time there, and no vote takes it back.
+- A recovery order is dated after every write that it keeps, since verifiers call later dates void. If fast clocks have left such dates, the order [names its ledger time apart](../bugs/recovery/recovery-carries-time-ahead.md), and void entries up to its date are not told by their dates.
 
 ## The limit
 

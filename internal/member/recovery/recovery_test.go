@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/member/recovery"
@@ -305,7 +306,18 @@ func TestAnOrderIsDatedAfterTheWritesOfAHold(t *testing.T) {
 	s.write("bank1", trade.AppendRecord("key", "ref", nil, false))
 	s.time = now
 	s.seal()
-	if plan, _ := s.plan(s.inputs(newVoters)); plan.Base.Size != s.ledger.Size() || plan.Time < fast {
+	plan, base := s.plan(s.inputs(newVoters))
+	if plan.Base.Size != s.ledger.Size() || plan.Time < fast {
 		t.Fatalf("the plan keeps %d entries of %d, and is dated %v", plan.Base.Size, s.ledger.Size(), plan.Time)
+	}
+	if objections := must(s.review(s.signer(), plan, base)); len(objections) > 0 || governance.TimeAfter(&plan.Plan) != now {
+		t.Fatalf("ledger time goes on from %v, and a signer with a right clock meets %v", governance.TimeAfter(&plan.Plan), objections)
+	}
+	check(t, s.install(plan, base, owners), "")
+	for _, wrong := range [][2]entry.Time{{now - 1, plan.Time}, {plan.Time, plan.Time}, {now, plan.Time + 1}} {
+		changed, details := *plan, must(governance.DecodeRecovery(plan.Details))
+		details.LedgerTime, changed.Time = wrong[0], wrong[1]
+		changed.Details = details.Encode()
+		check(t, s.install(&changed, base, owners), "it names the ledger time")
 	}
 }

@@ -88,8 +88,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if lacked = cmp.Or(lacked, lacksCheckpoint(base, s.Profile, seen)); lacked != "" {
 		object(RiskLoss, "%s", lacked)
 	}
-	if p.Time > s.Now.Add(clockSlack) {
-		object(RiskTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)
+	if at := governance.TimeAfter(&p.Plan); at > s.Now.Add(clockSlack) {
+		object(RiskTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", at, s.Now)
 	}
 	// Any of the sets may have been the last in force, since the base may have missed a handover.
 	if slices.ContainsFunc(p.Ends(), governance.BearsDishonestMember) && !governance.BearsDishonestMember(p.Set) {

@@ -34,7 +34,8 @@ func (m *Machine) applyOrder(e []byte, tree Tree, next *point) error {
 	if !m.tip.roster.ProvesElections() { // The order is the switch to version 4, and the digest goes by the tip.
 		m.tip.since, next.since = m.tip.size, m.tip.size
 	}
-	next.time, next.switchedAt, next.clocks = o.Time, 0, m.tip.clocks.AfterOrder(&m.txn, o.Time)
+	next.time = governance.TimeAfter(&o.Plan)
+	next.switchedAt, next.clocks = 0, m.tip.clocks.AfterOrder(&m.txn, next.time)
 	return nil
 }
 
@@ -47,6 +48,9 @@ func (m *Machine) checkOrder(o *entry.Order, recovery *governance.Recovery, tree
 		return errors.New("its base is not the log before it")
 	case o.Time < m.LatestDate():
 		return fmt.Errorf("ledger time runs backward, from %v to %v", m.LatestDate(), o.Time)
+	case recovery.LedgerTime != 0 && (recovery.LedgerTime < m.tip.time || recovery.LedgerTime >= o.Time || o.Time != m.LatestDate()):
+		// Before version 6 ledger time is the latest date, so no such order passes.
+		return fmt.Errorf("it names the ledger time %v, so it must be dated %v, and that time must be earlier and no earlier than %v", recovery.LedgerTime, m.LatestDate(), m.tip.time)
 	}
 	if err := m.checkCertified(o.Base.Checkpoints[0], recovery.Certificate); err != nil {
 		return fmt.Errorf("the first checkpoint of its base: %w", err)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 )
@@ -27,18 +26,13 @@ func TestARecoveryAfterTheVotersClocksWereFast(t *testing.T) {
 	for _, m := range machines {
 		m.stop()
 	}
-	done, err := drill.Recover(r.within(time.Minute), r.Network)
+	_, err := drill.Recover(r.within(time.Minute), r.Network)
 	r.check(err)
 	for name := range machines {
 		r.check(os.RemoveAll(r.NodeDir(name)))
 	}
 	r.runMachines()
 	buyer := r.clientAhead("bank2", 0)
-	known.Bug(t, "recovery-carries-time-ahead", func() error {
-		shown, err := buyer.Bill(r.within(time.Minute), linearizable, bill)
-		if err == nil && shown.Lapsed {
-			return known.Symptom("the offer has an hour to run, and has lapsed: the order is dated %v", done.Plan.Time)
-		}
-		return err
-	})
+	r.save(buyer, "after", "dated by right clocks")
+	r.expectBill(buyer, bill, false, false)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/node/datadir"
@@ -52,7 +53,7 @@ func (p *Pool) addStates(source *Source, folder datadir.Config) {
 func (p *Pool) addSnapshots(ctx context.Context, source *Source, from bucket.Source) error {
 	snapshots, err := snapshot.List(ctx, from)
 	for _, s := range snapshots {
-		madeVoid := func(o *entry.Order) bool { return s.Size > o.Base.Size && s.Time < o.Time }
+		madeVoid := func(o *entry.Order) bool { return s.Size > o.Base.Size && s.Time < governance.TimeAfter(&o.Plan) }
 		if i := slices.IndexFunc(p.trust.Orders(), madeVoid); i >= 0 {
 			p.VoidBy = append(p.VoidBy, p.trust.Orders()[i])
 			continue
