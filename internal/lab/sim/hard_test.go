@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // A leader that steps back for a follower which it has never heard must not send the genesis. An append
 // at position 0 passes for a heartbeat, so the neighbour that shares it would never get the first entries.
@@ -19,7 +22,15 @@ func TestLeaderPassesOnNoSignatureOfItsEarlierTerm(t *testing.T) {
 
 // A voter dies just after its vote, so the first leader knows too few clocks to date the first entries.
 func TestLedgerWhoseFirstEntriesAreUndatedTakesWrites(t *testing.T) {
-	if v := Run(30105974, nil).Violation; v != nil {
+	const seed = 30105974
+	if v := Run(seed, nil).Violation; v != nil {
+		t.Fatal(v)
+	}
+	// The seed takes that path only under version 5.
+	random := rand.New(rand.NewPCG(seed, 1))
+	weather := drawWeather(seed, random)
+	atVersion5(&weather)
+	if v := newWorld(weather, random, nil).play((*world).demandProgress).Violation; v != nil {
 		t.Fatal(v)
 	}
 }
