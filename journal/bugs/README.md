@@ -389,6 +389,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A plan could not join states that each lacked a row which had changed between them](recovery/plan-joins-no-rows-that-changed.md)
 - [A damaged last write could be signed away as an ordinary loss](recovery/damaged-last-write-passes-for-loss.md)
 - [A recovery carried ledger time to a date that fast clocks had left](recovery/recovery-carries-time-ahead.md)
+- [A plan took no entry from a receipt](recovery/plan-takes-no-entry-from-receipt.md)
 
 ## Upgrades
 

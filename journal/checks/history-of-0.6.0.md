@@ -25,7 +25,7 @@ A bucket's snapshot from `snapshot_days` is of no use to a recovery until the bu
 **`recovery-carries-time-ahead`**, [since fixed](../bugs/recovery/recovery-carries-time-ahead.md). Three voters in a test's process started 20 hours fast, saved one write, and were set right. The hold worked, and an offer stayed open. A later recovery, with every clock right, was dated 20 hours ahead, and the offer lapsed.
 An order's time both tells the two histories apart and sets ledger time, and `propose time` stops at it. A fix must part those two uses. The planner's clock also sets that time, and signers let it be 10 minutes fast; that was read and not run.
 
-**`plan-takes-no-entry-from-receipt`.** An export had one damaged write, whose receipt was pooled too. The base ended before it, and lacked ten saved writes. A disk loses 32 entries at a time, so receipts would seldom be enough there.
+**`plan-takes-no-entry-from-receipt`.** An export had one damaged write, whose receipt was pooled too. The base ended before it, and lacked ten saved writes. A disk loses 32 entries at a time, so receipts would seldom be enough there. It is [fixed](../bugs/recovery/plan-takes-no-entry-from-receipt.md).
 
 ## Are these beyond a fix?
 
@@ -35,6 +35,12 @@ An order's time both tells the two histories apart and sets ledger time, and `pr
 | `fork-past-last-root` | No, so it is a bug. To refuse a cursor that no proved root covers costs its reader only time. And members who choose a side know of the fork, so the order could name it. |
 | A damaged last write needs only `--accept-loss`. | No. Another copy saves it, so it [now needs `--give-up`](../bugs/recovery/damaged-last-write-passes-for-loss.md). |
 | So do the writes after a bucket's last root entry. | The flag is right, but the loss is a bug (`plan-drops-writes-past-last-root`). Each whole request there is signed and can be replayed, so a base could end with it. One plan for a generated ledger left out 3,418 entries so. |
+
+## The replaced test
+
+A model that wrote neither that fix nor its test compared `TestADamagedLastWriteMustBeGivenUpByName` with the test that it replaces, and confirms it.
+The history, the damage, the base's size, the installation and the one listed loss are checked as before. One condition is reversed, so that the plan must now demand `--give-up`.
+That asks more of the plan, and the old condition was wrong: the new second half shows that another copy saves the write, and that the demand then ends.
 
 ## Not tried
 

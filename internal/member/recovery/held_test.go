@@ -26,15 +26,24 @@ func TestAWriteThatOnlyItsReceiptHolds(t *testing.T) {
 	h := newHistory(t, 40, cargo)
 	export := h.export(newPath(t), 39)
 	h.damage(export, 30, flipBit)
-	plan, _, err := h.planFrom(t, export, h.receiptOf(30))
-	check(t, err, "")
-	known.Bug(t, "plan-takes-no-entry-from-receipt", func() error {
-		if plan.Base.Size == h.sizeAfter(39) {
-			return nil
-		}
-		check(t, recovery.CheckGivenUp(plan.Objections(), nil), "--give-up")
-		return known.Excess("the number of entries that the base lacks", h.sizeAfter(39)-plan.Base.Size, 0, h.sizeAfter(39)-h.sizeAfter(29))
-	})
+	if plan, _ := h.mustKeep(39, export, h.receiptOf(30)); len(plan.Objections()) > 0 {
+		t.Error(plan.Objections())
+	}
+
+	h.damage(export, 31, flipBit)
+	h.damage(export, 39, flipBit)
+	plan, _ := h.mustKeep(38, h.receiptOf(31), export, h.receiptOf(30))
+	check(t, recovery.CheckGivenUp(plan.Objections(), nil), "--give-up")
+	h.mustKeep(39, h.receiptOf(39), h.receiptOf(31), export, h.receiptOf(30))
+}
+
+func TestAReceiptFromAForkFillsNoHole(t *testing.T) {
+	h := newHistory(t, 40, cargo)
+	fork := newHistory(t, 31, func(write int) string { return map[bool]string{true: "cargo", false: "other"}[write < 30] })
+	export := h.export(newPath(t), 39)
+	h.damage(export, 30, flipBit)
+	plan, _ := h.mustKeep(29, export, fork.receiptOf(30))
+	check(t, recovery.CheckGivenUp(plan.Objections(), nil), "--give-up")
 }
 
 func TestAPackThatEndsWithAWrite(t *testing.T) {

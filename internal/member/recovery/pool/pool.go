@@ -40,6 +40,7 @@ type Pool struct {
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
+	proved    []*Log // the entries of the receipts among the Proofs
 	states    []*Stored
 	snapshots []snapshot.Located // among the states
 	genesis   *governance.Genesis
@@ -85,10 +86,11 @@ func open(ctx context.Context, p *Pool, paths []string) (*Pool, error) {
 	}
 	p.Plans = append(p.Plans, p.replaced...)
 	for _, path := range paths {
-		source := p.newSource(path)
+		source, known := p.newSource(path), len(p.Proofs)
 		if err := cmp.Or(p.add(ctx, source), ctx.Err()); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), p.Close())
 		}
+		p.addProvedEntries(source, p.Proofs[known:])
 		p.cutAtReplaced(source)
 		if source.Read == ReadInPart && source.Size == 0 {
 			source.Read = NotRead
