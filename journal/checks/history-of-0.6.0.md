@@ -40,7 +40,7 @@ An order's time both tells the two histories apart and sets ledger time, and `pr
 
 A model that wrote neither that fix nor its test compared `TestADamagedLastWriteMustBeGivenUpByName` with the test that it replaces, and confirms it.
 The history, the damage, the base's size, the installation and the one listed loss are checked as before. One condition is reversed, so that the plan must now demand `--give-up`.
-That asks more of the plan, and the old condition was wrong: the new second half shows that another copy saves the write, and that the demand then ends.
+That asks more of the plan, and the old condition was wrong: the new second half shows that another copy saves the write, and that the demand then ends. It fails with the fix taken out.
 
 ## Not tried
 
