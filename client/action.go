@@ -33,6 +33,8 @@ type Action struct {
 	Amount     Amount       // of an amendment, in place of its Cap
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
 	NewBills   []NewBill    // of a replacement: the terms for each of File.Files, whose own File is not read
+	// OriginalFrom is the MT700, if any, that gave the original amount behind Amount, Share or Expected.
+	OriginalFrom *document.Document
 	// ForApproval files the event, whether or not the member demands approval. This key alone then never saves it.
 	ForApproval bool
 

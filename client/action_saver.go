@@ -107,6 +107,11 @@ func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Save
 	if _, err := trade.ParseEvent(write); err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
+	if a.OriginalFrom != nil {
+		if err := s.checkOriginal(ctx, a.OriginalFrom, e); err != nil {
+			return nil, err
+		}
+	}
 	if a.ForApproval {
 		return s.onlyFile(ctx, a, e)
 	}

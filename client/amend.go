@@ -19,6 +19,7 @@ type Amount struct {
 	// the ledger cannot tell what it is, so it must be given, unless the credit never had one.
 	Tolerance string
 	Currency  string // of Original, if it is known; an MT707 or an MT700 in another is then refused
+	InPercent bool   // New is a percentage, and Original is 100; an MT707 or an MT700 that states an amount is then refused
 }
 
 // Cap returns the cap that the amount gives, taking an empty tolerance as none.
@@ -100,21 +101,37 @@ func (r timelineReader) termsAt(ctx context.Context, credit *Credit, version uin
 	if err != nil {
 		return terms, err
 	}
-	source, dropped := issue.Details, version == credit.Version && credit.Amendment.Pending
-	for i := min(int(version), len(marks)) - 1; i > 0 && !terms.amended; i-- { //nolint:gosec // the credit has reached this version
+	source := issue.Details
+	err = r.eachAmendment(ctx, credit, marks, version, func(amendment trade.Event, dropped bool) bool {
+		if !dropped {
+			source, terms.amended = amendment, true
+		}
+		return dropped
+	})
+	if err != nil {
+		return terms, err
+	}
+	terms.inForce, terms.issuedCap = trade.CreditTerms{Expiry: source.Expiry, Cap: source.Cap}, issue.Details.Cap
+	return terms, nil
+}
+
+// eachAmendment visits the amendments that were proposed up to a version, the latest first, until visit returns false.
+// marks are the credit's changes. An amendment is dropped if it was rejected, or is pending now.
+func (r timelineReader) eachAmendment(ctx context.Context, credit *Credit, marks []trade.Mark, version uint64, visit func(amendment trade.Event, dropped bool) bool) error {
+	dropped := version == credit.Version && credit.Amendment.Pending
+	for i := min(int(version), len(marks)) - 1; i > 0; i-- { //nolint:gosec // the credit has reached this version
 		event, err := r.eventAt(ctx, trade.KindCredit, credit.ID, marks[i], false)
 		if err != nil {
-			return terms, err
+			return err
 		}
 		switch op := event.Details.Op; {
-		case op == trade.OpAmend && !dropped:
-			source, terms.amended = event.Details, true
+		case op == trade.OpAmend && !visit(event.Details, dropped):
+			return nil
 		case op == trade.OpAmend, op == trade.OpCancel:
 			dropped = false
 		case op == trade.OpRejectAmendment:
 			dropped = true
 		}
 	}
-	terms.inForce, terms.issuedCap = trade.CreditTerms{Expiry: source.Expiry, Cap: source.Cap}, issue.Details.Cap
-	return terms, nil
+	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -35,7 +36,7 @@ func (s actionSaver) fillCreditIssue(ctx context.Context, a *Action, e *trade.Ev
 // fillAmendmentFromFile is fillAmendment for an action whose file is an MT707, or an MT700 that restates the credit.
 func (s actionSaver) fillAmendmentFromFile(ctx context.Context, a *Action, e *trade.Event, credit *Credit) error {
 	_, number, _ := strings.Cut(credit.ID, "/")
-	given := document.Amendment{Number: number, Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance, Currency: a.Amount.Currency}
+	given := document.Amendment{Number: number, Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance, Currency: a.Amount.Currency, InPercent: a.Amount.InPercent}
 	past, err := s.timeline.termsAt(ctx, credit, e.Version)
 	switch {
 	case isLost(err) && credit.hasTermsOf(e.Version):
@@ -51,11 +52,88 @@ func (s actionSaver) fillAmendmentFromFile(ctx context.Context, a *Action, e *tr
 	if objection == nil && a.Amount.New == "" && a.Cap != 0 && a.Cap != terms.Cap {
 		objection = fmt.Errorf("the cap is given as %v, but the %s makes it %v", a.Cap, a.File.Credit.Name(), terms.Cap)
 	}
+	if objection == nil && a.File.Credit.Amendment {
+		if objection, err = s.objectToReuse(ctx, a.File.Credit, e, credit); err != nil {
+			return err
+		}
+	}
 	if a.Amount.New != "" && a.Amount.Tolerance == "" {
 		e.Cap, _ = Amount{New: a.Amount.New, Original: a.Amount.Original, Tolerance: given.OldTolerance}.Cap() // normalize has checked the amounts
 	}
 	e.Expiry, e.Cap = cmp.Or(e.Expiry, given.InForce.Expiry), cmp.Or(e.Cap, given.InForce.Cap)
 	return s.takeTerms(ctx, a, e, terms, objection)
+}
+
+// objectToReuse objects to an MT707 that may have amended the credit already. The same bytes give the same commitment.
+// Another copy is known only by its field 26E, which counts rejected amendments too.
+func (s actionSaver) objectToReuse(ctx context.Context, message *document.CreditMessage, e *trade.Event, credit *Credit) (objection, err error) {
+	marks, err := s.timeline.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
+	if err != nil {
+		return nil, err
+	}
+	applied, files := false, map[trade.Commitment]bool{} // up to the last amendment that took effect
+	err = s.timeline.eachAmendment(ctx, credit, marks, e.Version, func(amendment trade.Event, dropped bool) bool {
+		if !dropped || len(files) > 0 {
+			files[amendment.Commitment] = true
+		}
+		applied = !dropped && amendment.Commitment == e.Commitment
+		return !applied
+	})
+	const otherwise = "if it is new, amend with another file, such as its PDF, and give the terms"
+	switch {
+	case isLost(err):
+		return errors.New("entries of the credit are lost, so this MT707 may have amended it already: " + otherwise), nil
+	case err != nil:
+		return nil, err
+	case applied:
+		objection = fmt.Errorf("this MT707 has already amended credit %s", credit.ID)
+	case message.Sequence != 0 && message.Sequence <= len(files):
+		objection = fmt.Errorf("by field 26E the MT707 is amendment %d, but credit %s has had %d already: %s", message.Sequence, credit.ID, len(files), otherwise)
+	}
+	return objection, nil
+}
+
+// OriginalFrom names the MT700 from which an action's original amount was read. The action is then
+// not sent if that file may be a later one, which has restated the credit.
+func OriginalFrom(file *document.Document) Option { return func(a *Action) { a.OriginalFrom = file } }
+
+// checkOriginal holds an event to its action's OriginalFrom. A repeat gets its first answer, though an amendment has come since.
+func (s actionSaver) checkOriginal(ctx context.Context, file *document.Document, e *trade.Event) error {
+	doubt, err := s.doubtOriginal(ctx, file, e)
+	if isLost(err) {
+		doubt = "entries of the credit are lost, so this MT700 cannot be told from one that has amended it"
+	} else if err != nil || doubt == "" {
+		return notYet(err)
+	}
+	objection := errorf(WrongCall, RuleWrongDocument, "%s: give the original amount itself", doubt)
+	if saved, err := s.isSavedOrFiled(ctx, e, errors.New(objection.Reason)); saved || err != nil {
+		return err
+	}
+	return objection
+}
+
+// doubtOriginal says why a file may not be that of a credit's issue, or returns "". Only the issuer has the salt to test it.
+func (s actionSaver) doubtOriginal(ctx context.Context, file *document.Document, e *trade.Event) (doubt string, err error) {
+	credit, err := s.ledger.Credit(ctx, Read{}, e.Document)
+	if err != nil {
+		return "", err
+	}
+	marks, err := s.timeline.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
+	if err != nil {
+		return "", err
+	}
+	if issuer, _, _ := strings.Cut(credit.ID, "/"); issuer != s.actor(e) {
+		err = s.timeline.eachAmendment(ctx, credit, marks, credit.Version, func(trade.Event, bool) bool {
+			doubt = fmt.Sprintf("credit %s has had an amendment, and only its issuer can tell the MT700 of the issue from a later one", credit.ID)
+			return false
+		})
+		return doubt, err
+	}
+	issue, err := s.timeline.eventAt(ctx, trade.KindCredit, credit.ID, marks[0], false)
+	if commitment, _ := file.Commit(s.profile.SaltSecret, credit.ID); err == nil && commitment != issue.Details.Commitment {
+		doubt = fmt.Sprintf("the MT700 for the original amount is not the file with which credit %s was issued, byte for byte, or this profile has another salt secret", credit.ID)
+	}
+	return doubt, err
 }
 
 // takeTerms gives an event the terms of its file, or refuses it. The event comes with the terms that it would have if its file

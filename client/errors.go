@@ -55,7 +55,7 @@ const (
 
 	RuleAwaitingApproval     = "awaiting-approval"     // the write is filed as Error.Instruction, which a second key has yet to approve
 	RuleInstructionCancelled = "instruction-cancelled" // that instruction has been cancelled
-	RuleWrongDocument        = "wrong-document"        // an approval gives another document than the one that was filed
+	RuleWrongDocument        = "wrong-document"        // an approval gives another document than the one that was filed, or OriginalFrom may not be the issue's
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several

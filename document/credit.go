@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ type CreditMessage struct {
 	Amendment bool     // it is an MT707
 	Numbers   []string // field 20, normalized; an MT707 may have the credit's number in its field 21 or 23 instead
 	Expiry    string   // field 31D, or 31E before 2018, as YYYY-MM-DD
+	Sequence  int      // field 26E of an MT707: which amendment of its credit it is; 0 if it does not say
 	Currency  string
 	Amount    string // the whole amount: field 32B of an MT700, or 34B of an MT707 from before 2018
 	Increase  string // field 32B of an MT707
@@ -41,6 +43,7 @@ func (c *CreditMessage) Name() string {
 // The optional words in these are the labels of a printout, whose lines are joined by tabs.
 var (
 	numberField    = regexp.MustCompile(`^([^\t\\<>{}]{1,35})$`) // SWIFT allows 16 characters, and none of those that mark text up
+	sequenceField  = regexp.MustCompile(`^(\d{1,3})$`)
 	dateField      = regexp.MustCompile(`^(?:DATE ?: ?)?(\d{6})(?:\D|$)`)
 	amountField    = regexp.MustCompile(`^(?:CURRENCY ?: ?)?([A-Z]{3})(?:[^#\d]*AMOUNT ?:)? ?#?([\d.,]{1,30})(?:$| ?#)`)
 	toleranceField = regexp.MustCompile(`^(?:TOLERANCE 1 ?: ?)?(\d\d?)\s?(?:/|TOLERANCE 2 ?:) ?\d\d?$`)
@@ -64,6 +67,9 @@ func readCredit(content []byte) *CreditMessage {
 		return &CreditMessage{Amendment: amends, Fault: fmt.Errorf("the file is an %s, but %w", c.Name(), err)}
 	}
 	c.Cancels = amends && m.has("23S")
+	if groups, _ := m.value("26E", sequenceField, ""); amends && groups != nil {
+		c.Sequence, _ = strconv.Atoi(groups[0]) // It has only digits.
+	}
 	return c
 }
 

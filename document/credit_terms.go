@@ -123,7 +123,8 @@ func sum(a, b, c string) string {
 	return value.FloatString(digits)
 }
 
-// OriginalAmount returns the amount of the MT700 with which the credit of an id was issued.
+// OriginalAmount returns the amount of the MT700 with which the credit of an id was issued. An MT700 that amends
+// the credit looks the same, so give the file to the write too, with client.OriginalFrom.
 func (d *Document) OriginalAmount(id string) (string, error) {
 	c := d.Credit
 	if c == nil || c.Amendment {
@@ -142,6 +143,7 @@ type Amendment struct {
 	Expiry                      entry.Time // 0 if it is not given
 	Amount, Original, Tolerance string     // each is empty if it is not given
 	Currency                    string     // of the Original, if that is known
+	InPercent                   bool       // Amount and Original are no money
 
 	InForce      trade.CreditTerms
 	OldTolerance string // empty if the ledger's caps do not tell
@@ -180,6 +182,9 @@ func (c *CreditMessage) amendCap(a Amendment) (trade.Share, error) {
 	}
 	if statesAmount && a.Currency != "" && a.Currency != c.Currency {
 		return 0, fmt.Errorf("the amount of the %s is in %s, but the credit was issued in %s", c.Name(), c.Currency, a.Currency)
+	}
+	if statesAmount && a.InPercent {
+		return 0, fmt.Errorf("the %s states an amount in %s, against which a percentage cannot be checked: give the credit's original amount in its place", c.Name(), c.Currency)
 	}
 	if statesAmount && a.Original == "" {
 		return 0, fmt.Errorf("the %s states an amount, and the ledger counts in shares, so the credit's original amount %w", c.Name(), ErrTermNeeded)

@@ -98,7 +98,7 @@ func (f *amountFlags) given() bool { return f.amount+f.original+f.originalFrom+f
 func (f *amountFlags) read() (client.Amount, error) {
 	switch {
 	case f.percent != "":
-		return client.Amount{New: cmp.Or(strings.TrimSuffix(f.percent, "%"), f.percent), Original: "100"}, nil
+		return client.Amount{New: cmp.Or(strings.TrimSuffix(f.percent, "%"), f.percent), Original: "100", InPercent: true}, nil
 	case f.originalFrom != "":
 		file, err := document.ReadToCheck(f.originalFrom)
 		if err != nil {
@@ -107,6 +107,7 @@ func (f *amountFlags) read() (client.Amount, error) {
 		if f.original, err = file.OriginalAmount(f.event.action.Document); err != nil {
 			return client.Amount{}, wrongCall("--original-from: %w", err)
 		}
+		f.event.action.OriginalFrom = file
 		f.event.input = append(f.event.input, f.original...)
 		return client.Amount{New: f.amount, Original: f.original, Currency: file.Credit.Currency}, nil
 	case f.amount != "" && f.original == "":

@@ -610,6 +610,7 @@ Bills, credits, documents and bulk issue.
 - [The feed did not say what an acceptance made of its bill](trade/accept-hid-its-outcome.md)
 - [A credit was saved on terms that its MT700 contradicts](trade/credit-contradicts-its-file.md)
 - [An amendment ignored its currency, and a tolerance in words](trade/amendment-ignored-currency-and-words.md)
+- [Three ways to a wrong share through a SWIFT message](trade/swift-messages-gave-wrong-shares.md)
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 
 ## Governance

@@ -16,11 +16,11 @@ No node panicked.
 
 ## Finds
 
-- [An amendment ignored its currency, and a tolerance in words.](../bugs/trade/amendment-ignored-currency-and-words.md) Both are fixed. A restated MT700 still passes for the original.
+- [An amendment ignored its currency, and a tolerance in words.](../bugs/trade/amendment-ignored-currency-and-words.md) Both are fixed. A restated MT700 also passed for the original.
 - [Two answers about a replacement misled the carrier.](../bugs/trade/replacement-receipts-misled.md) Both are fixed.
 
-Two more need a wrong number from the clerk, and were left. `--percent` beside an MT707 with an amount is taken as money out of 100, so 1100 passed for an increase of USD 1,000.
-Field 26E is not tracked, so one MT707 raised a cap twice when the clerk typed the twice-raised amount.
+Two more need a wrong number from the clerk, and [were fixed with that MT700](../bugs/trade/swift-messages-gave-wrong-shares.md). `--percent` beside an MT707 with an amount was taken as money out of 100, so 1100 passed for an increase of USD 1,000.
+Field 26E was not tracked, so one MT707 raised a cap twice when the clerk typed the twice-raised amount.
 
 ## Not tried
 

@@ -33,5 +33,5 @@ lost salt. So where the typed terms and the file's differ, the client first look
 
 ## What is left
 
-The parties are not compared, since a name is never taken for a member's. Nothing ties `--original-from` to the credit but its number. An approver does not check an amendment's cap.
+The parties are not compared, since a name is never taken for a member's. Only the issuer can [tie `--original-from` to the issue](../bugs/trade/swift-messages-gave-wrong-shares.md). An approver does not check an amendment's cap.
 A scan or a PDF of an MT700 is any other file.

@@ -36,14 +36,14 @@ type Amount struct {
 
 var errAmountOrPercent = malformed(`give either "amount" with "original" or "original_from", or "percent"`)
 
-// read returns the amount and the original one. Either is empty if it is not given.
-func (m Amount) read(credit string) (amount client.Amount, err error) {
+// read returns the amount and the original one. Either is empty if it is not given. It gives the action the file to check.
+func (m Amount) read(a *client.Action, credit string) (amount client.Amount, err error) {
 	hasOriginal := m.Original != "" || m.OriginalFrom != nil
 	switch {
 	case m.Percent != "" && (hasOriginal || m.Amount != ""), m.Amount != "" && !hasOriginal, m.Original != "" && m.OriginalFrom != nil:
 		return amount, errAmountOrPercent
 	case m.Percent != "":
-		return client.Amount{New: m.Percent, Original: "100"}, nil
+		return client.Amount{New: m.Percent, Original: "100", InPercent: true}, nil
 	case m.OriginalFrom != nil:
 		file, err := m.OriginalFrom.parse()
 		if err != nil {
@@ -52,15 +52,15 @@ func (m Amount) read(credit string) (amount client.Amount, err error) {
 		if m.Original, err = file.OriginalAmount(credit); err != nil {
 			return amount, malformed(`"original_from": %v`, err)
 		}
-		amount.Currency = file.Credit.Currency
+		amount.Currency, a.OriginalFrom = file.Credit.Currency, file
 	}
 	amount.New, amount.Original = m.Amount, m.Original
 	return amount, nil
 }
 
 // share returns the share of a drawing.
-func (m Amount) share(credit string) (trade.Share, error) {
-	amount, err := m.read(credit)
+func (m Amount) share(a *client.Action, credit string) (trade.Share, error) {
+	amount, err := m.read(a, credit)
 	if err != nil || amount.New == "" {
 		return 0, cmp.Or(err, errAmountOrPercent)
 	}
@@ -107,7 +107,7 @@ type NewTerms struct {
 
 func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Version, a.HasVersion, a.Expiry = n.ID, *n.Version, true, n.Expiry.Time
-	a.Amount, err = n.read(n.ID)
+	a.Amount, err = n.read(a, n.ID)
 	a.Amount.Tolerance = n.Tolerance
 	return n.File, err
 }
@@ -132,7 +132,7 @@ func (p *Presentation) fill(a *client.Action) (file *File, err error) {
 	if a.Bills, err = (client.Presentation{Bills: p.Bills, Versions: p.Versions}).Named(); err != nil {
 		return nil, malformed(`"bill_versions": %v`, err)
 	}
-	if a.Share, err = p.share(p.ID); err != nil {
+	if a.Share, err = p.share(a, p.ID); err != nil {
 		return nil, err
 	}
 	return together(p.File, p.Files)
@@ -158,7 +158,7 @@ type Honour struct {
 
 func (h *Honour) fill(a *client.Action) (*File, error) {
 	if h.Amount != (Amount{}) {
-		share, err := h.share(h.ID)
+		share, err := h.share(a, h.ID)
 		if err != nil {
 			return nil, err
 		}

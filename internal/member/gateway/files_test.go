@@ -28,9 +28,16 @@ func (w *world) swiftMessages(t *testing.T) {
 	amendment["original_from"] = mt700
 	inYen := at(id, 1, object{"file": file(":20:LC-2027-0042\n:21:NONREF\n:26E:1\n:32B:JPY14823,\n"), "original_from": mt700})
 	bank.send(t, "/v1/credits/amend", inYen).is(t, 400, "refused", "malformed", "is in JPY")
+	inPercent := at(id, 1, object{"file": sample("mt707.txt"), "percent": "14923"})
+	bank.send(t, "/v1/credits/amend", inPercent).is(t, 400, "refused", "malformed", "a percentage cannot be checked")
+	half := object{"id": id, "amount": "74115", "original_from": mt700}
+	drawing := w.as("shipper2").ok(t, "/v1/credits/present", half, keyHeader, "half")["drawing"]
 	w.twice(t, "bank3", "/v1/credits/amend", amendment)
 	w.as("shipper2").ok(t, "/v1/credits/accept", at(id, 2))
-	drawing := w.as("shipper2").ok(t, "/v1/credits/present", object{"id": id, "amount": "74115", "original_from": mt700}, keyHeader, "half")["drawing"]
+	again := at(id, 3, object{"file": sample("mt707.txt"), "original_from": mt700, "amount": "177876", "tolerance": "5"})
+	bank.send(t, "/v1/credits/amend", again).is(t, 400, "refused", "malformed", "has already amended")
+	expect(t, w.as("shipper2").ok(t, "/v1/credits/present", half, keyHeader, "half"), object{"drawing": drawing})
+	w.as("shipper2").send(t, "/v1/credits/present", half, keyHeader, "other half").is(t, 400, "refused", "wrong-document", "has had an amendment")
 	bank.send(t, "/v1/credits/honour", object{"id": id, "drawing": drawing, "original_from": mt700}, keyHeader, "no amount").is(t, 400, "refused", "malformed", "give either")
 	bank.ok(t, "/v1/credits/honour", object{"id": id, "drawing": drawing, "amount": "74115", "original_from": mt700}, keyHeader, "half")
 	expect(t, bank.ok(t, "/v1/credits/show?id="+id, nil), object{"cap": 1_155_000_000, "drawn": 500_000_000})
