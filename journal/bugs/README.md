@@ -110,6 +110,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
 - [A link stays on strands that a firewall has forgotten (partly fixed)](links/forgotten-strands.md)
 - [A leader stays on a line that loses most of its packets](links/leader-stays-on-bad-line.md)
+- [Three seeds of bad lines are late under version 6 (open)](links/tails-of-bad-lines.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 - [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)
 - [A silent first nameserver held up writes, and status called every node down](links/first-nameserver-down.md)

@@ -11,21 +11,28 @@ import (
 	"tidewater.example/tidewater/internal/lab/lines"
 )
 
+const badLineSeeds uint64 = 6
+
 // leadOnABadLine has the pipes of the leader's region lose a share of their packets. The other two regions are a sound majority.
 // It returns the longest that a write has waited, or that none was saved.
-func leadOnABadLine(loss, lossBack float64, version func(*weather)) (worst time.Duration) {
-	for seed := range uint64(6) {
-		s := newStage(7, rand.New(rand.NewPCG(seed, 2)), nil, func(w *weather) { w.machines = 7 }, version)
-		load := s.leadOnLines()
-		s.runFor(time.Second)
-		for far := 1; far < regionCount; far++ {
-			s.setPipe(0, far, lines.Quality{Loss: loss})
-			s.setPipe(far, 0, lines.Quality{Loss: lossBack})
-		}
-		s.runFor(8 * time.Second)
-		worst = max(worst, load.longestWait, load.longestStall)
+func leadOnABadLine(seed uint64, loss, lossBack float64) time.Duration {
+	s := newStage(7, rand.New(rand.NewPCG(seed, 2)), nil, func(w *weather) { w.machines = 7 })
+	load := s.leadOnLines()
+	s.runFor(time.Second)
+	for far := 1; far < regionCount; far++ {
+		s.setPipe(0, far, lines.Quality{Loss: loss})
+		s.setPipe(far, 0, lines.Quality{Loss: lossBack})
 	}
-	return worst
+	s.runFor(8 * time.Second)
+	return max(load.longestWait, load.longestStall)
+}
+
+// expectLeftLate excuses a seed's wait up to a ceiling. journal/bugs/links/tails-of-bad-lines.md has the traces.
+func expectLeftLate(t *testing.T, seed uint64, wait, ceiling time.Duration) {
+	t.Helper()
+	known.Bug(t, "bad-line-left-late", func() error {
+		return known.Excess(fmt.Sprint("the wait of seed ", seed), wait, promisedWait-1, ceiling)
+	})
 }
 
 func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
@@ -34,8 +41,13 @@ func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 	for _, loss := range []float64{0.28, 0.5, 0.7} {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			t.Parallel()
-			if worst := leadOnABadLine(loss, loss, atVersion5); worst >= promisedWait {
-				t.Errorf("the worst wait is %v", worst)
+			for seed := range badLineSeeds {
+				switch wait := leadOnABadLine(seed, loss, loss); {
+				case loss == 0.28 && seed == 4: // the links fall to their least rate after the first trial
+					expectLeftLate(t, seed, wait, 2400*ms)
+				case wait >= promisedWait:
+					t.Errorf("the wait of seed %d is %v", seed, wait)
+				}
 			}
 		})
 	}
@@ -44,21 +56,15 @@ func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 func TestALeadersLineThatIsBadOneWayHoldsNoWriteUp(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	known.Bug(t, "bad-line-left-late", func() error {
-		return known.Excess("the worst wait", leadOnABadLine(0.7, 0, atVersion5), promisedWait-1, 3*time.Second)
-	})
-}
-
-// The first clock entry shifts every random draw, and one of these seeds then meets the bug's long tail. Release 0.5.0 has it too, on other seeds.
-func TestTheSameBadLinesUnderTheNewestVersion(t *testing.T) {
-	effort.Long(t)
-	t.Parallel()
-	for _, c := range []struct {
-		loss, back float64
-		most       time.Duration
-	}{{0.28, 0.28, 2500 * ms}, {0.7, 0, 8 * time.Second}} {
-		known.Bug(t, "bad-line-left-late", func() error {
-			return known.Excess("the worst wait", leadOnABadLine(c.loss, c.back, func(*weather) {}), promisedWait-1, c.most)
-		})
+	var worst time.Duration
+	for seed := range badLineSeeds {
+		if wait := leadOnABadLine(seed, 0.7, 0); seed == 4 { // two prompt pongs undo the first trial
+			expectLeftLate(t, seed, wait, 6100*ms)
+		} else {
+			worst = max(worst, wait)
+		}
 	}
+	known.Bug(t, "bad-line-left-late", func() error {
+		return known.Excess("the worst wait of the other seeds", worst, promisedWait-1, 3*time.Second)
+	})
 }

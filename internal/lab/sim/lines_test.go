@@ -87,14 +87,9 @@ type strained struct {
 }
 
 // runOnLines lets the pipes die for a moment, and later strains them so many times. No node fails.
-// A later version's first clock entry shifts every random draw, so these seeds keep to version 5. The rules of lines are the same in both.
-func runOnLines(seed uint64, trace io.Writer, strains int) strained {
-	return runOnLinesAt(atVersion5, seed, trace, strains)
-}
-
-func runOnLinesAt(version func(*weather), seed uint64, trace io.Writer, strains int) (out strained) {
+func runOnLines(seed uint64, trace io.Writer, strains int) (out strained) {
 	r := rand.New(rand.NewPCG(seed, 2))
-	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() }, version)
+	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() })
 	s.tamper(func(letter) { out.trials = true }, kind(consensus.KindBallast))
 	out.Result = s.result(catch(func() {
 		load := s.leadOnLines()
@@ -128,9 +123,21 @@ func (s strained) failure() error {
 	return nil
 }
 
+// The leader of overfilledSeed takes 185 KB before it learns that its pipes carry 1 Mbit/s. See journal/bugs/links/tails-of-bad-lines.md.
+const overfilledSeed, overfilledWait = 9, 2700 * ms
+
+// tooNarrow tells whether a run has the marks of too-narrow-stall, with a wait below the ceiling.
+func (s strained) tooNarrow(ceiling time.Duration) bool {
+	narrow := slices.ContainsFunc(s.lines, func(q lines.Quality) bool { return q.Width == lines.Mbit })
+	return s.Violation == nil && s.Counts["elections"] <= 1 && narrow && s.wait < ceiling
+}
+
 func TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite(t *testing.T) {
 	eachSeed(t, effort.Seeds(*seeds)/10, func(t *testing.T, seed uint64, trace io.Writer) {
-		if err := runOnLines(seed, trace, 1).failure(); err != nil {
+		run := runOnLines(seed, trace, 1)
+		if seed == overfilledSeed && run.tooNarrow(overfilledWait) {
+			known.Bug(t, "too-narrow-stall", func() error { return known.Excess("the wait", run.wait, promisedWait-1, overfilledWait) })
+		} else if err := run.failure(); err != nil {
 			t.Error(err)
 		}
 	})
@@ -148,12 +155,12 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 			if run.Violation != nil {
 				t.Fatal(err)
 			}
-			switch elects, wait := run.Counts["elections"] > 1, run.wait; {
+			switch {
 			case err == nil:
 				return
-			case elects && run.trials && wait < promisedWait:
+			case run.Counts["elections"] > 1 && run.trials && run.wait < promisedWait:
 				moved.Add(1)
-			case !elects && wait < 2600*ms && slices.ContainsFunc(run.lines, func(q lines.Quality) bool { return q.Width == lines.Mbit }):
+			case run.tooNarrow(2600 * ms), seed == overfilledSeed && run.tooNarrow(overfilledWait):
 				late.Add(1)
 			default:
 				t.Fail()
@@ -166,22 +173,6 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 	})
 	known.Bug(t, "too-narrow-stall", func() error {
 		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/25)
-	})
-}
-
-func TestTheSameStrainsUnderTheNewestVersion(t *testing.T) {
-	effort.Long(t)
-	t.Parallel()
-	known.Bug(t, "too-narrow-stall", func() error {
-		var worst time.Duration
-		for seed := range uint64(15) {
-			run := runOnLinesAt(func(*weather) {}, seed+1, nil, 1)
-			if run.Violation != nil || run.Counts["elections"] > 1 {
-				return run.failure()
-			}
-			worst = max(worst, run.wait)
-		}
-		return known.Excess("the worst wait", worst, promisedWait-1, 2700*ms)
 	})
 }
 
