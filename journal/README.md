@@ -192,6 +192,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Real packets on one machine](decisions/regions.md) | Regions are network namespaces joined by a router in the driver, since TCP proxies hid distance and loss. |
 | [The load generator](decisions/bench.md) | The benchmark offers only valid writes in an open loop, so any denial is a wrong answer, and its own lateness counts in each wait. |
 | [A manual that is run](decisions/tested-manual.md) | A test runs the manual's own shell blocks, and checks that its commands, flags and links exist. |
+| [Jobs of CI](decisions/ci-jobs.md) | Each job gets cores of its own and runs whatever the others do, and each known late write has a ceiling. |
 | [One progress timer](decisions/one-progress-timer.md) | why it did not replace the rules that judge a leader |
 
 ## Checks

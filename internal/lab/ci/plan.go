@@ -16,6 +16,8 @@ const (
 var (
 	// ownJobs matches the packages that plan names one by one.
 	ownJobs = regexp.MustCompile(`/(lab/faults|lab/sim|node/peer)$`)
+	// drills matches the packages that the race detector watches in a job of their own.
+	drills = regexp.MustCompile(`/lab/faults/(disaster|rivals)$`)
 	// unraced matches the packages that the race detector skips. They have no goroutines of their own, or only drive programs
 	// whose packages it watches.
 	unraced = regexp.MustCompile(`tidewater/(bulk|cmd/.*|document|dossier|entry|governance.*|merkle|receipt|rules|trade|web/.*|` +
@@ -38,7 +40,7 @@ func plan() ([]job, error) {
 		if strings.Contains(imports, "/lab/localnet") {
 			plain, raced = &nodes, &racedNodes
 		}
-		if *plain += " " + path; !unraced.MatchString(path) {
+		if *plain += " " + path; !unraced.MatchString(path) && !drills.MatchString(path) {
 			*raced += " " + path
 		}
 	}
@@ -52,6 +54,7 @@ func plan() ([]job, error) {
 		{"race-nodes", 12, race + test + "-p 32" + racedNodes},
 		{"scripts", 8, "scripts/known-issues"},
 		{"readme", 4, "env -u TIDEWATER_TEST_ALL -u TIDEWATER_TEST_EQUIPPED -u TIDEWATER_TEST_S3 go test ./..."},
+		{"race-drills", 6, race + test + "-p 1 ./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
 		{"console", 3, "web/console/check; scripts/known-issues con5-slow-reload-leaves-token-on-disk"},
 		{"faults-1", 3, test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
 		{"faults-2", 3, test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
