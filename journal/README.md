@@ -258,6 +258,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The core under two faults at once, large records and narrow lines](checks/record-with-two-faults.md) | a record with two faults at once, large states, and floods on narrow lines |
 | [Are the changed tests as strict as before?](checks/fault-tests-of-0.5.0.md) | every changed fault test, read by someone who did not write it |
 | [Keepers, losses and recoveries in 0.6.0](checks/history-of-0.6.0.md) | Real nodes lost nothing. One fix, three new bugs, and a limit that is a bug. |
+| [The fault tests of 0.6.0](checks/fault-tests-of-0.6.0.md) | Whether each changed test is as strict, what was restored, and the verdicts that only version 6 gets wrong. |
 | [Rows that changed between two damaged copies](checks/rows-that-changed.md) | An argument that no fix exists, which held for one case of three. |
 | [A test of the changes to recovery and buckets since 485f48ad](checks/pool-and-bucket-fixes-tested.md) | the fixes to a plan's sources, joined states and buckets' accounts |
 | [Denials in parts, timers, links, overdue leaders and clean stops](checks/timer-and-leader-fixes-tested.md) | the fixes to timers, links and leaders, with five records |

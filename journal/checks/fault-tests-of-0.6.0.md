@@ -1,0 +1,72 @@
+# The fault tests of 0.6.0
+
+A model that did not write the changes judged them. It compared a6714cb3 with 01f8fcb3 (0.5.0), and asked of each changed or deleted fault test whether what replaces it is as strict.
+The verdicts rest on reading, except under "What was run".
+
+## Wrong verdicts that version 5 does not give
+
+The reading found two such stories. Both were then fixed in part, and `sim/against_version5_test.go` tells them under both versions.
+
+| story | version 5 | version 6, as found | now |
+|---|---|---|---|
+| After a real outage of 5 hours, writes go on with right dates. The voters' clocks then fall back, and a signer that is as slow uses a deadline within the outage. | passed | open, even against three right members | undecided beside two right members, and **still open** with fewer |
+| The voters and a signer start a year fast, and the signer uses a deadline that is months away. | no write for 25 minutes | passed, even against one right member | undecided beside one right member, and **still passed** with none |
+
+What is left are expected failures of the limit `signer-and-voters-wrong-together`. So it is not yet true that version 6 gets every verdict right that 0.5.0 does.
+[The limit's argument](../decisions/voters-clocks.md#the-limit) holds only if right clocks may never wait. The year's story has a fix that costs time only, which is the wait that 0.5.0 had.
+
+A grid of 315 stories compared the versions. It had 3 or 4 voters, any number of them wrong, and a signer as wrong as they. Their clocks were 5 hours fast or slow, or a year fast, from a start or by a jump, beside five choices of members.
+Version 6 alone was wrong in 12 before the fixes and in 8 after them, all a year fast. Version 5 alone was wrong in 19, and both in 96. Under version 5 the verdict was read from ledger time after a write. The grid has no fall after an outage.
+
+The story of two right members against all other clocks stays under both versions, and has a twin on real nodes.
+
+## Restored
+
+| test | how it had become looser | now |
+|---|---|---|
+| Every story that calls `expectLedgerTime` | Under version 6 it no longer checked the write's date. | It checks both. Three stories with a fast majority keep to ledger time, since version 6 dates their writes hours ahead by design. |
+| Eight stories of fast voters or gateways | They checked that a write moves no ledger time. During a hold no write does, whatever the members say. | A fast signer also asks about a deadline, which must stay undecided. |
+| `TestAClaimedCommitPoint…`, `TestALeaderThatHasStayedUp…`, `TestSlowOwnersThatAreAMinority…`, and the even set of `TestOneSlowClockInABareMajorityBackdatesNothing…` | They ran only under version 5. | They run under both. Where a hold lets ledger time lag, they check the verdict instead. |
+| The tests of bad lines and strains | They had moved to version 5, and their twins under version 6 excused any seed. | They run under the newest version again, with their seeds and limits, but for the three runs below. |
+
+## Still looser
+
+| test | how | judgement |
+|---|---|---|
+| Three runs on bad lines | Under version 6 seed 4 waits 2.37 s at 28% loss, and 6.03 s at 70% one way, where the ceiling was 3 s. Seed 9 waits 2.65 s on a narrow line. Each is now an expected failure with a ceiling just above its wait. | The system was not fixed. The excuses name their seeds, and cannot be narrower. |
+| Fixed seeds, as in `sim/hard_test.go` | A clock entry shifts every draw, so a seed may miss the path for which it was kept. | One now also runs under version 5. The others were not checked. |
+| The other stories that moved to version 5 | Under version 6 they fail on what it changes by design, or show no old bug any more. | Their twins in `verdicts_test.go` and `state/clocks_test.go` check verdicts, but allow fast dates beside right members, and "not now" where 0.5.0 decided. `TestNoNodeTellsOfALeapThatMayNotCome` has no twin: nodes now tell clients a time that is a year ahead. |
+| `TestTwoRecoveriesInARow` | A feed may be told to undo from before the base's end, by half of the lost stretch. | Needed. A profile thins its roots past 256, which can cost about a third of that stretch. Undoing too little still fails, and so do books that differ from the ledger. In one run all six answers were exact. |
+| The drills of `faults/disaster` | Writers make only the writes that a test waits for, and 600 more. | A long step, such as an export, may end without load. A kill still meets writes. No check changed. |
+| The judge's excuse for `clocks-disagree` | Such a denial passes within 2 s of a `wrong-start` fault. | No old scenario has that fault, and a planted denial without it is caught. During the fault it does not check that the event has a deadline. |
+| The judge's dates | They may fall while the log says that time is held, and be ahead in a run with `wrong-start`. | Needed. The judge believes the log's word that there is a hold. |
+| `TestWithStrays` | It is new, and got an excuse after four seeds failed. | The excuse needs a log with no clock entry and a fence that outran ledger time, and has a ceiling on its count. Nobody has shown that 0.5.0 fails those stories, and one seed was not traced. |
+| `call-cancelled-before-version-5` | The expected failure asked the rules, and the new test asks the SDK. | A program that builds its own write is not stopped. Its line has left the known issues. |
+| Scripts `rcv8-lost-pack-strands-earlier-packs`, `op8-feed-past-loss-never-agrees`, `rcv8-replaced-orders-tail-spoils-bucket` and `cli8-list-feed-refused-after-recovery` | Their replacements start no real nodes. | CI now runs those, and never ran the scripts. |
+| `TestADeadlineWithinAGap…`, which is new | After fast voters are set right, it accepts "undecided" while two members stay fast. | Needed for the first fix above. It demands "open" once they are set. |
+| `trade`'s exhaustive explorer | It keeps to version 5. | Version 6 has only random laws and stories. |
+
+## As strict, or stricter
+
+| tests | why |
+|---|---|
+| The plan of CI | It runs all that `.ci/run` ran. Every package that had the race detector still has it, and more scripts run. Each job has its own cores, but a script gets 2 for 4, and a network 2 or 3 for 4. |
+| `faults/late_test.go` | Each row has its script's scenario, seed, voters, load, length and map, and a new ceiling on the wait. The script of the election had the same run as `narrow-without-datagrams`, whose row now judges both. The three rows that CI leaves out were left out before. |
+| `TestSeedsWithARecovery` | Pools with a hole now go on. A disk that must be given up is excused once, and a second plan must then keep all. The seeds of the two deleted scripts pass, though their draws have shifted. |
+| `real-buckets`, `only-buckets`, and the tests with `shared_for_tests` | The faults and seeds are the same. The excuse for repeats is left only where no voter is a keeper. |
+| The tests of accounts and shared buckets | Their code is gone. The rule of keepers is checked for every choice of keepers among 3 to 9 voters. |
+| Fences, strays and the model of order | They run under version 5 as before, and under version 6 with no excuse for a stray. |
+| The liar's tails, elections and root entries; the laggard's snapshot | Expected failures became plain tests. The two scripts became one test on real nodes, with 30 s and no second try. |
+| Repeats under a revoked key | They must be unknown, where "not now" was a known issue. |
+| `TestADamagedLastWriteMustBeGivenUpByName` | The damage and the checks of the base are the same. It now demands `--give-up`. |
+| `TestBucketsThat040FilledServeThisRelease` | The build passes for the release that the stored network has accepted. No check changed. |
+| Damaged states | They spoil a byte or a page, since one bit is now mended. |
+| Tests beside nodes or clients of 0.3.0 and 0.4.0 | Those are now refused, which the test of the floor demands. The upgrades under load and in every order run from 0.5.0. |
+
+## What was run
+
+- The 35 stories that had moved to version 5, under version 6, and the grid above.
+- The stories of dates that were restored, and the seeds of bad lines and strains under version 6.
+- `TestTwoRecoveriesInARow`, once.
+
+No scenario of the fault suite, script, real bucket or job of CI was run.
