@@ -54,7 +54,7 @@ func plan() ([]job, error) {
 		{"race-nodes", 12, race + test + "-p 32" + racedNodes},
 		{"scripts", 8, "scripts/known-issues"},
 		{"readme", 4, "env -u TIDEWATER_TEST_ALL -u TIDEWATER_TEST_EQUIPPED -u TIDEWATER_TEST_S3 go test ./..."},
-		{"race-drills", 6, race + test + "-p 1 ./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
+		{"race-drills", 8, race + test + "-p 1 ./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
 		{"console", 3, "web/console/check; scripts/known-issues con5-slow-reload-leaves-token-on-disk"},
 		{"faults-1", 3, test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
 		{"faults-2", 3, test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},

@@ -50,6 +50,7 @@ func TestADiskAndItsDroppedPacksAreTheWholeHistory(t *testing.T) {
 // A node may save its state seconds before it packs its log. So after a crash, some entries from before that state are in no pack.
 func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 	t.Parallel()
+	localnettest.TakeTurn(t) // before the deadline begins
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: 4}), t: t, ctx: ctx, stop: func() {}}
