@@ -32,6 +32,9 @@ The ceilings are wide. These are the waits that the scripts gave on 8 cores each
 - Going on after a failure found four stale tests in one run.
 - One planted bug was no longer caught. Its test replayed a seed, and under version 6 that seed never reached the old dating. The search then fell back to the whole simulator, and took ten minutes to say so.
 - Cores of one's own do not help against the host. It took up to 56% of this machine's time while all cores were busy.
+- Nor do they help against other jobs' use of the disk and the memory. We first ran the fault suite under the detector on 12 cores a half, beside the simulator and the builds of planted bugs. In `rot` all links fell silent for a second, the driver's own
+  sync took 671 ms, and a write waited 2.08 s. The builds are the likely cause, but that is not proved. Those jobs now run first and alone, on 16 cores a half, as they did in the old script.
+- A drill began its deadline before it waited for a turn. With fewer seats than before, that wait used it all.
 - A test of links failed under the race detector while other work shared its cores, at a load average of 250.
 
 ## What it costs

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,22 +11,25 @@ import (
 )
 
 func main() {
-	jobs, err := plan()
-	if err != nil {
+	others, planErr := plan()
+	cores, coresErr := allowedCores()
+	if err := errors.Join(planErr, coresErr); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	if prefixes := os.Args[1:]; len(prefixes) > 0 {
-		jobs = slices.DeleteFunc(jobs, func(j job) bool {
-			return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(j.name, prefix) })
-		})
-	}
-	cores, err := allowedCores()
-	if err != nil || len(jobs) == 0 {
-		fmt.Fprintf(os.Stderr, "nothing can run: %d jobs are chosen (error: %v)\n", len(jobs), err)
+	outcomes := schedule(chosen(quietJobs), cores, run)
+	outcomes = append(outcomes, schedule(chosen(others), cores, run)...)
+	if len(outcomes) == 0 {
+		fmt.Fprintf(os.Stderr, "no job's name begins with any of %q\n", os.Args[1:])
 		os.Exit(2)
-	}
-	if !report(os.Stdout, schedule(jobs, cores, run)) {
+	} else if !report(os.Stdout, outcomes) {
 		os.Exit(1)
 	}
+}
+
+func chosen(jobs []job) []job {
+	prefixes := os.Args[1:]
+	return slices.DeleteFunc(slices.Clone(jobs), func(j job) bool {
+		return len(prefixes) > 0 && !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(j.name, prefix) })
+	})
 }

@@ -24,7 +24,19 @@ var (
 		`internal/(canonical|member/(founding|recovery.*)|lab/(compatibility|doctest|floods|known|lines|localnet.*|roofline|scenario|workload)))$`)
 )
 
-// plan lists the jobs, the longest first.
+// quietJobs are held to a time with little slack. They run before all others, since builds and bulk tests stall the disk and
+// the memory of the whole machine, whichever cores they have.
+var quietJobs = []job{
+	// The detector slows a node tenfold, and the suite still holds it to 2 s. One scenario keeps 2 to 6 cores busy.
+	{"race-faults-1", 16, race + test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
+	{"race-faults-2", 16, race + test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
+	// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
+	{"links", 8, test + "./internal/node/peer"},
+	{"race-links", 8, race + test + "./internal/node/peer"},
+	{"near-node", 8, "scripts/known-issues slow-near-node-after-outage"},
+}
+
+// plan lists the other jobs, the longest first.
 func plan() ([]job, error) {
 	listed, err := exec.Command("go", "list", "-f", "{{.ImportPath}} {{.TestImports}} {{.XTestImports}}", "./...").Output()
 	if err != nil {
@@ -45,9 +57,6 @@ func plan() ([]job, error) {
 		}
 	}
 	jobs := []job{
-		// The detector slows a node tenfold, and the suite still holds it to 2 s. One scenario keeps 2 to 6 cores busy.
-		{"race-faults-1", 12, race + test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
-		{"race-faults-2", 12, race + test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
 		{"simulator", 4, test + "./internal/lab/sim"},
 		{"planted", 4, test + "./internal/lab/sim -run Planted -planted.quick"},
 		{"nodes", 12, test + "-p 32" + nodes},
@@ -66,9 +75,6 @@ func plan() ([]job, error) {
 		{"backlogs", 6, test + "./internal/lab/faults -run TestBacklogsAndDetours -faults.crowded"},
 		{"floods", 8, test + "./internal/lab/floods -run TestFloods -floods 300ms -floods.untimed"},
 		{"verifier", 3, "web/verifier/check"},
-		// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
-		{"links", 4, test + "./internal/node/peer; " + race + test + "./internal/node/peer"},
-		{"near-node", 8, "scripts/known-issues slow-near-node-after-outage"},
 		{"release", 3, "scripts/check-release"},
 	}
 	for _, issue := range []string{

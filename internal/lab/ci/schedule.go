@@ -12,6 +12,8 @@ type job struct {
 	command string
 }
 
+var start = time.Now()
+
 type outcome struct {
 	job
 	lane        []int // its cores
@@ -23,7 +25,7 @@ type outcome struct {
 // schedule runs each job once, whatever becomes of the others. It starts the first jobs that fit the free cores, so long
 // jobs belong at the front. A job that asks for more cores than there are gets them all.
 func schedule(jobs []job, cores []int, run func(job, []int) outcome) (outcomes []outcome) {
-	waiting, free, ended, start := slices.Clone(jobs), slices.Clone(cores), make(chan outcome), time.Now()
+	waiting, free, ended := slices.Clone(jobs), slices.Clone(cores), make(chan outcome)
 	for range jobs {
 		waiting = slices.DeleteFunc(waiting, func(j job) bool {
 			need := min(j.cores, len(cores))
