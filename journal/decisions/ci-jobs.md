@@ -27,6 +27,8 @@ The ceilings are wide. These are the waits that the scripts gave on 8 cores each
 | `narrow-without-datagrams` | 2.8 | 20 |
 | `too-narrow-stall` | 1.0 | 10 |
 
+On 8 cores of their own, the first two then waited 6.0 and 10.1 s.
+
 ## What it showed
 
 - Going on after a failure found four stale tests in one run.
@@ -34,6 +36,7 @@ The ceilings are wide. These are the waits that the scripts gave on 8 cores each
 - Cores of one's own do not help against the host. It took up to 56% of this machine's time while all cores were busy.
 - Nor do they help against other jobs' use of the disk and the memory. We first ran the fault suite under the detector on 12 cores a half, beside the simulator and the builds of planted bugs. In `rot` all links fell silent for a second, the driver's own
   sync took 671 ms, and a write waited 2.08 s. The builds are the likely cause, but that is not proved. Those jobs now run first and alone, on 16 cores a half, as they did in the old script.
+- The test of 25 voters found no leader under the detector on 12 cores that three other networks shared. Its links were replaced as silent, again and again. It now runs among the first jobs too.
 - A drill began its deadline before it waited for a turn. With fewer seats than before, that wait used it all.
 - A test of links failed under the race detector while other work shared its cores, at a load average of 250.
 

@@ -11,6 +11,8 @@ const (
 	test = "go test -count 1 -timeout 40m "
 	// Through GOFLAGS the detector also reaches the nodes that the tests build and start.
 	race = `export GOFLAGS="$(go env GOFLAGS) -race"; `
+
+	manyVoters = "TestTwentyFiveVotersAndFiftyMembers"
 )
 
 var (
@@ -30,6 +32,8 @@ var quietJobs = []job{
 	// The detector slows a node tenfold, and the suite still holds it to 2 s. One scenario keeps 2 to 6 cores busy.
 	{"race-faults-1", 16, race + test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
 	{"race-faults-2", 16, race + test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
+	// Under the detector, the handshakes of 300 links keep that many cores busy.
+	{"race-many-voters", 16, race + test + "./internal/node -run " + manyVoters},
 	// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
 	{"links", 8, test + "./internal/node/peer"},
 	{"race-links", 8, race + test + "./internal/node/peer"},
@@ -60,7 +64,7 @@ func plan() ([]job, error) {
 		{"simulator", 4, test + "./internal/lab/sim"},
 		{"planted", 4, test + "./internal/lab/sim -run Planted -planted.quick"},
 		{"nodes", 12, test + "-p 32" + nodes},
-		{"race-nodes", 12, race + test + "-p 32" + racedNodes},
+		{"race-nodes", 12, race + test + "-p 32 -skip " + manyVoters + racedNodes},
 		{"scripts", 8, "scripts/known-issues"},
 		{"readme", 4, "env -u TIDEWATER_TEST_ALL -u TIDEWATER_TEST_EQUIPPED -u TIDEWATER_TEST_S3 go test ./..."},
 		{"race-drills", 8, race + test + "-p 1 ./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
