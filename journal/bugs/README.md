@@ -464,7 +464,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A saved write that was sent again was called "not saved"](client/saved-repeat-called-not-saved.md)
 - [A program was answered from before what another had just shown it](client/session-not-in-profile.md)
 - [A session that two programs shared went backward](client/shared-session-goes-back.md)
-- [After an outage a client stays with a near node whose line is narrow](client/slow-near-node-after-outage.md)
+- [After an outage a client stays with a near node whose line is narrow (open)](client/slow-near-node-after-outage.md)
 - [A refusal ended as "unconfirmed" just after nodes had restarted](client/refusal-unconfirmed-after-restarts.md)
 - [A client with a slow clock waited 3 s for its first write](client/slow-clock-and-hanging-dials.md)
 - [One lying node could block a client's session for good](client/refusal-position-blocks-session.md)
