@@ -34,5 +34,6 @@ The backlog then needs 0.5 s more, for connections to a far node. To leave soone
 
 ## It is open again
 
-The fix left little slack. When CI first ran the script on 8 cores of its own, it gave 1.83 s, and in the next run 2.11 s. Earlier runs had given 1.75 to 2.01 s, so we do not take it for a new fault, but we have not compared the releases.
-No further fix has been tried. The script is now an expected failure with the same steps and the same bound, and a wait of over 3 s fails it.
+The fix left little slack. When CI first ran the script on 8 cores of its own, it gave 1.83 s, and in the next run 2.11 s. It is no new fault: run side by side on busy cores, 0.5.0 gave 2.01, 2.03 and 1.82 s, and this release 2.06, 2.02 and 1.82 s.
+No further fix has been tried. `scripts/long-checks near-node` still holds the script to 2 s, and so often fails. CI also runs it, as an expected failure with a ceiling of 3 s.
+A second reader, a model that did not write this change, noted that CI alone would not notice if the fix above were undone.
