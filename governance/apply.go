@@ -37,6 +37,8 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 		after, err = changeKeys(tx, c, r, w.Document, *payload)
 	case *ControlChange:
 		after, err = changeControls(tx, c, r, w.Document, *payload)
+	case *SealingKeys:
+		after, err = publishKeys(tx, c, r, w.Document, *payload)
 	case *Card:
 		err = proveCard(tx, c, r, w.Document, *payload)
 	case *move:
@@ -50,7 +52,7 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 
 // isPaced leaves out the proofs of cards, of which one proposal may need more than a minute's changes.
 func isPaced(op entry.Op) bool {
-	return op == OpPropose || op == OpChangeKeys || op == OpSetAddress || op == OpChangeControls
+	return op == OpPropose || op == OpChangeKeys || op == OpSetAddress || op == OpChangeControls || op == OpPublishKeys
 }
 
 // LeavesPaceToLeader tells whether it is for the leader to hold an op to MaxChangesPerMinute. Before version 3

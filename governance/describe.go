@@ -30,6 +30,8 @@ func Describe(w entry.Write) string {
 		return strings.Join(say, "; ")
 	case *ControlChange:
 		return payload.Describe()
+	case *SealingKeys:
+		return payload.Describe()
 	case *Card:
 		return fmt.Sprintf("prove that %.40q holds governance key %s and writer key %s", payload.Name, KeyText(payload.GovernanceKey), KeyText(payload.WriterKey))
 	case *move:

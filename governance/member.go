@@ -37,8 +37,9 @@ type Member struct {
 	Keys    []Key  `json:"keys"`
 	NextKey uint32 `json:"next_key"`
 	// Successor is the member whose keys act in the name of this one, which has left. Its own are revoked.
-	Successor string    `json:"successor,omitempty"`
-	Controls  *Controls `json:"controls,omitempty"`
+	Successor string     `json:"successor,omitempty"`
+	Controls  *Controls  `json:"controls,omitempty"`
+	Sealing   *Published `json:"sealing,omitempty"`
 }
 
 // Find looks up one of the member's keys by its public half.
@@ -110,6 +111,7 @@ func (r *Roster) changeMembers(change MemberChange) error {
 			return rules.Refuse("member-succeeded", "%s has a successor, so it never has keys again", m.Name)
 		}
 		m.revokeKeys()
+		m.dropReadingKey()
 		if err := r.giveKeys(m, card); err != nil {
 			return err
 		}

@@ -123,6 +123,7 @@ func FuzzApply(f *testing.F) {
 	writes := []entry.Write{
 		governance.Vote(open, true), governance.Withdraw(open), governance.SetAddress("ref", "n1", "a.example:1"),
 		governance.ChangeKeys("ref", governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{1}}),
+		governance.PublishKeys("ref", governance.SealingKeys{ReadingKey: []byte{1}, NumberKey: make([]byte, governance.NumberKeySize)}),
 	}
 	for range 20 {
 		action := start.randomAction(random)

@@ -198,7 +198,7 @@ func (r *Roster) member(name string) *Member {
 	return nil
 }
 
-// draft returns a copy that may be changed until it is sealed. Node sets, single rules, controls, limits and Lost are
+// draft returns a copy that may be changed until it is sealed. Node sets, single rules, controls, limits, published keys and Lost are
 // shared with r, so they are replaced whole.
 func (r *Roster) draft() *Roster {
 	d := *r

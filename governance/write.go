@@ -21,6 +21,7 @@ const (
 	OpSetAddress                                      // the document is the node's name
 	OpProveCard                                       // no document
 	OpChangeControls                                  // no document
+	OpPublishKeys                                     // no document
 )
 
 type ballot struct {
@@ -129,6 +130,8 @@ func parsePayload(w entry.Write) (payload any, err error) {
 		payload = new(Card)
 	case OpChangeControls:
 		payload = new(ControlChange)
+	case OpPublishKeys:
+		payload = new(SealingKeys)
 	default:
 		// A later version of apply may know it.
 		return nil, rules.NotNow("unknown-op", "op %#x is not a governance op in the version of apply that is in force", byte(w.Op))

@@ -15,6 +15,11 @@ func Describe(w entry.Write) string {
 	if err != nil {
 		return fmt.Sprintf("invalid write (%v)", err)
 	}
+	return e.Describe()
+}
+
+// Describe says in one line what the event does.
+func (e *Event) Describe() string {
 	text := e.describe()
 	if e.For != "" {
 		text = "in the name of " + e.For + ", " + text

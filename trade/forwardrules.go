@@ -24,8 +24,10 @@ func (s *step) checkPayees(c *Credit) error {
 		return rules.NotNow(RuleApplyVersion, "this honour would free its bills, and from version %d of apply they stay locked until the issuer reimburses: "+
 			"honour again with an upgraded program, under a new reference if this write was filed for approval", governance.Reimbursement.Version())
 	}
-	if slices.ContainsFunc(e.Payees, func(payee string) bool { return payee != c.Beneficiary.Customer }) {
-		return c.refuse(RuleNotParty, "an honour names the beneficiary's customer as the payee of each bill")
+	for i, named := range e.Bills {
+		if len(e.Payees) == 0 && !spelledAlike(named.ID, c.ID) || len(e.Payees) > 0 && !mayBeOne(named.ID, Party{c.Beneficiary.Member, e.Payees[i]}, c.ID, c.Beneficiary) {
+			return c.refuse(RuleNotParty, "an honour names the beneficiary's customer as the payee of each bill")
+		}
 	}
 	return nil
 }

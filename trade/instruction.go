@@ -53,8 +53,23 @@ const instructionKeyExtra = 18
 
 // AppendFiledKey appends the key of the row that holds a member's write, if that has been filed as an instruction.
 func AppendFiledKey(b []byte, member string, w *entry.Write) []byte {
-	var scratch [256]byte
-	return appendInstructionID(append(b, byte(KindInstruction)), member, w.Append(scratch[:0]))
+	if MayNameSealed(w) {
+		if e, err := ParseEvent(*w); err == nil {
+			return appendFiledKey(b, member, w, e.Envelope)
+		}
+	}
+	return appendFiledKey(b, member, w, nil)
+}
+
+// appendFiledKey is AppendFiledKey for a write whose envelope is known. An instruction holds none.
+func appendFiledKey(b []byte, member string, w *entry.Write, envelope []byte) []byte {
+	var scratch [512]byte
+	body := w.Append(scratch[:0])
+	if size := len(envelope); size > 0 {
+		var mark [4]byte
+		body = body[:len(body)-size-len(entry.AppendUint(mark[:1], uint64(size)))]
+	}
+	return appendInstructionID(append(b, byte(KindInstruction)), member, body)
 }
 
 // CallKey returns the key of the row that has the position at which a presentation, a certification, a reimbursement or a keep was last filed.
@@ -108,8 +123,8 @@ func parseFiled(body []byte) (Event, error) {
 		return Event{}, errors.New("an instruction cannot hold another")
 	}
 	e, err := ParseEvent(w)
-	if err == nil && e.Approval != nil {
-		err = errors.New("an instruction holds its write without an approval")
+	if err == nil && (e.Approval != nil || e.Envelope != nil) {
+		err = errors.New("an instruction holds its write without an approval or an envelope")
 	}
 	return e, err
 }
@@ -157,17 +172,17 @@ func readApproval(r *entry.Reader) *Approval {
 	return &Approval{FiledBy: readKeyNumber(r), ApprovedBy: readKeyNumber(r), Version: r.Uint()}
 }
 
-// FiledBody returns the body of the event without any approval, as an instruction holds it.
+// FiledBody returns the body of the event without any approval or envelope, as an instruction holds it.
 func (e Event) FiledBody() []byte {
-	e.Approval = nil
+	e.Approval, e.Envelope = nil, nil
 	return e.Write().Body()
 }
 
-// SameButForApproval tells whether two writes would be the same without their approvals.
+// SameButForApproval tells whether two writes would be the same without their approvals and envelopes.
 func SameButForApproval(a, b entry.Write) bool {
 	first, errFirst := ParseEvent(a)
 	second, errSecond := ParseEvent(b)
-	return errFirst == nil && errSecond == nil && (first.Approval != nil || second.Approval != nil) && bytes.Equal(first.FiledBody(), second.FiledBody())
+	return errFirst == nil && errSecond == nil && (first.Approval != nil || second.Approval != nil || first.NamesSealed()) && bytes.Equal(first.FiledBody(), second.FiledBody())
 }
 
 // FileInstruction asks for a second key's approval of a member's write. The version is 0 unless it has been filed before.

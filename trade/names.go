@@ -52,18 +52,21 @@ func ID(issuer, number string) (string, error) {
 	return issuer + "/" + number, err
 }
 
-// NormalizeID returns the one spelling of an id that a person has typed.
+// NormalizeID returns the one spelling of an id that a person has typed. A sealed id is typed as the ledger has it.
 func NormalizeID(id string) (string, error) {
 	issuer, number, ok := strings.Cut(id, "/")
 	if !ok {
 		return "", fmt.Errorf("%.60q is not an id: write ISSUER/NUMBER", id)
 	}
-	return ID(strings.TrimSpace(issuer), number)
+	if issuer, number = strings.TrimSpace(issuer), strings.Trim(number, " \t\r\n"); isSealedNumber(number) {
+		return issuer + "/" + number, entry.CheckName(issuer)
+	}
+	return ID(issuer, number)
 }
 
 func checkID(id string) error {
 	issuer, number, _ := strings.Cut(id, "/")
-	if err := entry.CheckName(issuer); err != nil {
+	if err := entry.CheckName(issuer); err != nil || isSealedNumber(number) {
 		return err
 	}
 	return checkNumber(number)

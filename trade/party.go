@@ -11,7 +11,7 @@ import (
 // Party is a member, acting for itself or for one of its customers. The zero Party is nobody.
 type Party struct {
 	Member string
-	// Customer is a reference that only the member can resolve. Every member can read it.
+	// Customer is a reference that only the member can resolve. Every member can read it, unless its document is sealed.
 	Customer string
 }
 

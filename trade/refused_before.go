@@ -18,7 +18,7 @@ func CheckOnceRefused(rows rules.Rows, w entry.Write) error {
 		return nil
 	}
 	e, err := ParseEvent(w)
-	for i := 0; err == nil && e.For != "" && i < len(e.Bills); i++ {
+	for i := 0; err == nil && e.For != "" && !e.NamesSealed() && i < len(e.Bills); i++ {
 		id := e.Bills[i].ID
 		if b, err := DecodeBill(id, rows.Get(BillKey(id))); err == nil && b.Holder.Member != e.For {
 			return rules.NotNow(RuleApplyVersion, "an earlier release of this ledger may have refused this presentation, since %s does not hold bill %s; "+

@@ -16,6 +16,9 @@ type IssuedBill struct {
 	Straight   bool       `json:"straight,omitempty"`
 	Holder     Party      `json:"holder"`
 	Endorsee   Party      `json:"endorsee,omitzero"` // the consignee of a straight bill; nobody if blank
+	Label      Label      `json:"-"`                 // if it is sealed
+	// Payees has the customer of each payment that it takes over, in its own spelling, if it or an old bill is sealed.
+	Payees []string `json:"-"`
 }
 
 // Replaced returns the bills that the event ends in favour of others, at the versions that it names.
@@ -32,7 +35,7 @@ func (e *Event) Issues() (issues []Event) {
 		return []Event{*e}
 	}
 	for _, b := range e.Issued {
-		issues = append(issues, Event{Op: OpIssueBill, Document: b.ID, Commitment: b.Commitment, Straight: b.Straight, Holder: b.Holder, Endorsee: b.Endorsee})
+		issues = append(issues, Event{Op: OpIssueBill, Document: b.ID, Commitment: b.Commitment, Straight: b.Straight, Holder: b.Holder, Endorsee: b.Endorsee, Label: b.Label})
 	}
 	return issues
 }
@@ -51,8 +54,14 @@ func (e *Event) IssueOf(id string) (_ Event, found bool) {
 func appendIssued(b []byte, bills []IssuedBill) []byte {
 	b = entry.AppendUint(b, uint64(len(bills)))
 	for _, bill := range slices.SortedFunc(slices.Values(bills), func(x, y IssuedBill) int { return strings.Compare(x.ID, y.ID) }) {
-		b = append(append(entry.AppendBytes(b, bill.ID), packFlags(bill.Straight)), bill.Commitment[:]...)
+		b = append(append(entry.AppendBytes(b, bill.ID), packFlags(bill.Straight, !bill.Label.IsZero(), len(bill.Payees) > 0)), bill.Commitment[:]...)
 		b = bill.Endorsee.append(bill.Holder.append(b))
+		if !bill.Label.IsZero() {
+			b = bill.Label.append(b)
+		}
+		if len(bill.Payees) > 0 {
+			b = appendPayees(entry.AppendUint(b, uint64(len(bill.Payees))), bill.Payees)
+		}
 	}
 	return b
 }
@@ -62,10 +71,19 @@ func readIssued(r *entry.Reader) []IssuedBill {
 	for i := range bills {
 		b := &bills[i]
 		b.ID = r.Text(entry.MaxDocumentLength)
-		unpackFlags(r, &b.Straight)
+		var labelled, paid bool
+		unpackFlags(r, &b.Straight, &labelled, &paid)
 		b.Commitment, b.Holder, b.Endorsee = Commitment(r.Hash()), readParty(r), readParty(r)
+		if labelled {
+			b.Label = readLabel(r)
+		}
+		if paid {
+			b.Payees = readPayees(r, r.Count(MaxPayments))
+		}
 		failOn(r, checkID(b.ID))
 		switch {
+		case labelled != IsSealed(b.ID), paid && b.Payees == nil:
+			r.Failf("new bill %s has a label if and only if it is sealed, and no empty list of payees", b.ID)
 		case b.Holder.IsZero():
 			r.Failf("it names no holder for bill %s", b.ID)
 		case i > 0 && b.ID <= bills[i-1].ID:
@@ -121,9 +139,13 @@ func (s *step) applyReplacement() error {
 	if err := s.admit(); err != nil {
 		return err
 	}
-	paid, denial := s.endReplaced()
+	paid, unended := s.endReplaced()
+	denial := unended
 	for _, issued := range s.event.Issued {
-		denial = worse(denial, s.issueSuccessor(issued, paid))
+		taken, wrongPayees := s.event.respell(&issued, paid)
+		if denial = worse(denial, s.issueSuccessor(issued, taken)); unended == nil { // Otherwise the payments are not all known.
+			denial = worse(denial, wrongPayees)
+		}
 	}
 	return denial
 }
@@ -139,17 +161,24 @@ func (s *step) endReplaced() (paid []Payment, denial error) {
 		if denial = worse(denial, err); err != nil {
 			continue
 		}
-		for _, p := range b.Paid {
-			if !slices.ContainsFunc(paid, func(known Payment) bool { return known.Credit == p.Credit }) {
-				paid = append(paid, p)
-			}
-		}
+		paid = MergePayments(paid, b.Paid)
 		s.saveBill(key, b, true)
 	}
 	if len(paid) > MaxPayments {
 		return nil, rules.Refuse(RuleAlreadyPaid, "a bill records at most %d payments, and these bills have had %d under different credits", MaxPayments, len(paid))
 	}
 	return paid, denial
+}
+
+// MergePayments adds those of an old bill's payments whose credits are not in a list yet. The new bills of a replacement take over
+// the result for all of Event.Replaced, in that order.
+func MergePayments(paid, more []Payment) []Payment {
+	for _, p := range more {
+		if !slices.ContainsFunc(paid, func(known Payment) bool { return known.Credit == p.Credit }) {
+			paid = append(paid, p)
+		}
+	}
+	return paid
 }
 
 func (s *step) issueSuccessor(issued IssuedBill, paid []Payment) error {
@@ -164,7 +193,7 @@ func (s *step) issueSuccessor(issued IssuedBill, paid []Payment) error {
 	}
 	b.Paid = paid
 	s.saveBill(key, b, true)
-	return err
+	return worse(err, s.checkNumbering(b.ID, issued.Label))
 }
 
 // replace ends one of the old bills, or issues one of the new. Neither can be returned.
@@ -180,7 +209,7 @@ func (s *step) replace(b *Bill) error {
 		return b.refuse(RuleWrongState, "only a bill that is surrendered for amendment, or void, can be replaced")
 	case !b.holderHasTitle():
 		return b.refuse(RuleNotEndorsee, "a bill is replaced only if the party that surrendered it has the title")
-	case slices.ContainsFunc(e.Issued, func(issued IssuedBill) bool { return issued.Holder != b.Holder }):
+	case slices.ContainsFunc(e.Issued, func(issued IssuedBill) bool { return !mayBeOne(issued.ID, issued.Holder, b.ID, b.Holder) }):
 		return b.refuse(RuleNotHolder, "one party must have surrendered all the old bills, and gets all the new")
 	}
 	b.State, b.Returned = Replaced, false

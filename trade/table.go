@@ -12,7 +12,7 @@ func table() map[entry.Op]definition {
 	return map[entry.Op]definition{
 		OpIssueBill: {
 			kind: KindBill, name: "issue", since: everyVersion, rule: onBill((*step).issueBill), approval: ownName, parties: ofBill,
-			fields: hasCommitment | hasStraight | hasHolder | hasEndorsee, traits: onVersion | creates | finishes | byIssuer | byCarrier,
+			fields: hasCommitment | hasStraight | hasHolder | hasEndorsee | mayAddLabel, traits: onVersion | creates | finishes | byIssuer | byCarrier,
 			description: "issue {subject} to {holder}: {title}",
 			help:        "Issue a bill of lading, as its carrier", operation: "issueBill", input: OwnInput,
 		},
@@ -130,7 +130,7 @@ func table() map[entry.Op]definition {
 
 		OpIssueCredit: {
 			kind: KindCredit, name: "issue", since: everyVersion, rule: onCredit((*step).issueCredit), approval: ownName, parties: ofCredit,
-			fields: hasCommitment | hasParties | hasLimits, traits: onVersion | creates | byIssuer | byBank,
+			fields: hasCommitment | hasParties | hasLimits | mayAddLabel, traits: onVersion | creates | byIssuer | byBank,
 			description: "issue {subject} in favour of {beneficiary}, with {limits}{banks}",
 			help:        "Open a letter of credit, as its issuing bank", operation: "issueCredit", input: OwnInput,
 		},

@@ -22,7 +22,7 @@ var (
 	drills = regexp.MustCompile(`/lab/faults/(disaster|rivals)$`)
 	// unraced matches the packages that the race detector skips. They have no goroutines of their own, or only drive programs
 	// whose packages it watches.
-	unraced = regexp.MustCompile(`tidewater/(bulk|cmd/.*|document|dossier|entry|governance.*|merkle|receipt|rules|trade|web/.*|` +
+	unraced = regexp.MustCompile(`tidewater/(bulk|cmd/.*|document|dossier|entry|governance.*|merkle|receipt|rules|sealing|trade|web/.*|` +
 		`internal/(canonical|member/(founding|recovery.*)|lab/(compatibility|doctest|floods|known|lines|localnet.*|roofline|scenario|workload)))$`)
 )
 

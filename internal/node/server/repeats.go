@@ -117,7 +117,7 @@ func (a *answerer) compareEarlier(c *session, member string, body []byte, positi
 	}
 	w, _ := entry.ParseWrite(body) // the rules have read it
 	if saved, _ := entry.ParseWrite(earlierBody); header.Member == member && trade.SameButForApproval(saved, w) {
-		reason := fmt.Sprintf("this write is saved at position %d, so fetch the receipt of that position; the entry differs from this copy only in the keys that approved it", position)
+		reason := fmt.Sprintf("this write is saved at position %d, so fetch the receipt of that position; the entry differs from this copy only in the keys that approved it, or in its envelope", position)
 		return protocol.Result{Outcome: protocol.NotNow, Rule: trade.RuleOtherApproval, Reason: reason}
 	}
 	result := protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: protocol.ConflictReason(header.Member, position, body)}
