@@ -267,6 +267,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Half an hour of mixed faults between regions](checks/half-hour-between-regions.md) | no loss or wrong answer, and 15 late spells |
 | [Six cases that were said to be beyond any fix](checks/limits-of-liars.md) | the arguments for the limits of liars, clones and old keys, of which one is refuted |
 | [The trade of version 6, used as a bank would](checks/trade-of-version-6.md) | across an upgrade, faults and a recovery; four fixes and one open bug |
+| [Where the new features of 0.6.0 meet](checks/where-new-features-meet.md) | clocks, guards, keepers, recoveries and the upgrade; two wrong deadlines and one wrong order |
 | [The trade and the screens of 0.6.0, used as a bank would](checks/trade-and-screens-of-0.6.0.md) | four finds, in `return`, `reimburse`, MT707 files and a succession |
 
 ## Measurements
