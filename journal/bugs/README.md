@@ -391,7 +391,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A damaged last write could be signed away as an ordinary loss](recovery/damaged-last-write-passes-for-loss.md)
 - [A recovery carried ledger time to a date that fast clocks had left](recovery/recovery-carries-time-ahead.md)
 - [A plan took no entry from a receipt](recovery/plan-takes-no-entry-from-receipt.md)
-- [A plan drops the writes after a bucket's last root entry (open)](recovery/plan-drops-writes-past-last-root.md)
+- [A plan dropped the writes after a bucket's last root entry](recovery/plan-drops-writes-past-last-root.md)
 
 ## Upgrades
 

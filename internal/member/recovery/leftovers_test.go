@@ -125,12 +125,19 @@ func TestAPlanReadsAPackWhoseFirstPageAloneIsDamaged(t *testing.T) {
 		file, path = must(os.ReadFile(original)), filepath.Join(backup, filepath.Base(original))
 		check(t, os.WriteFile(path, file, 0o600), "")
 	}
-	h.mustKeep(2077, backup)
+	keepsAll := func() { // The pack ends with a write.
+		plan, base, err := h.planFrom(t, backup)
+		if check(t, err, ""); plan.Base.Size != h.sizeAfter(2078)-1 {
+			t.Fatalf("the base has %d entries, and the sources are %v", plan.Base.Size, plan.Sources)
+		}
+		h.checkInstalls(t, plan, base)
+	}
+	keepsAll()
 	index := 0
 	check(t, pack.Scan(bytes.NewReader(file), int64(len(file)), func(header pack.Header, offset int64, _ []byte) error {
 		index = int(offset) + int(header.Length)
 		return nil
 	}), "")
 	check(t, os.WriteFile(path, flipBit(file, index+40), 0o600), "")
-	h.mustKeep(2077, backup)
+	keepsAll()
 }

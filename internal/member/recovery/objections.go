@@ -48,6 +48,10 @@ func (p *Plan) objections(seenTo func(*pool.LogEnd) bool) []Objection {
 	if p.From > 0 {
 		objections = append(objections, Objection{Risk: RiskLoss, Reason: p.DescribeStart()})
 	}
+	if p.Unproved > 0 {
+		objections = append(objections, Objection{Risk: RiskLoss, Reason: fmt.Sprintf("the base ends with %d entries that no root entry follows. Their writes are signed, "+
+			"but only their source vouches for their order and their dates. The receipt for position %d in the pool settles that", p.Unproved, p.Base.Size-1)})
+	}
 	if unlisted := p.Base.Unlisted(); unlisted > 0 {
 		objections = append(objections, Objection{Risk: RiskLoss, Reason: fmt.Sprintf("no certificate in the pool shows that the entries from position %d to %d "+
 			"were committed, and the order has no room for their checkpoints. If others were saved in their place, only an anchor would show those to be void. "+

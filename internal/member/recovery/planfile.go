@@ -28,6 +28,7 @@ type Plan struct {
 	Losses    []Loss         // of the pool
 	Sources   []*pool.Source // how far each could be read
 	From      uint64         // the size at which the file of the base starts from a state; 0 if it has the whole history
+	Unproved  uint64         // how many entries end the base that no root entry follows, and no pooled receipt proves
 }
 
 type planFile struct {
@@ -40,11 +41,12 @@ type planFile struct {
 	Losses    []Loss                      `json:"losses"`
 	Sources   []*pool.Source              `json:"sources,omitempty"`
 	From      uint64                      `json:"from,omitempty"`
+	Unproved  uint64                      `json:"unproved,omitempty"`
 }
 
 // Marshal returns the plan's file.
 func (p *Plan) Marshal() []byte {
-	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Signers, p.Losses, p.Sources, p.From})
+	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Signers, p.Losses, p.Sources, p.From, p.Unproved})
 }
 
 // ParsePlan reads a plan's file.
@@ -65,7 +67,7 @@ func ParsePlan(text []byte) (*Plan, error) {
 	}
 	p := &Plan{
 		Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold,
-		Losses: file.Losses, Sources: file.Sources, From: file.From,
+		Losses: file.Losses, Sources: file.Sources, From: file.From, Unproved: file.Unproved,
 	}
 	if p.Recovery, p.Signers, err = decodeDetails(o.Details); err != nil {
 		return nil, err

@@ -39,6 +39,16 @@ func (m *Machine) applyOrder(e []byte, tree Tree, next *point) error {
 	return nil
 }
 
+// Links returns the links of the lineage at the tip, which an order there must follow.
+func (m *Machine) Links() (links []entry.Link, err error) {
+	err = m.atomically(&signed{space: new(workspace)}, func() (err error) {
+		defer m.txn.discard()
+		links, err = m.tip.roster.Links(func(key []byte) ([]byte, error) { return keepingTxn{&m.txn}.Get(key), nil })
+		return err
+	})
+	return links, err
+}
+
 func (m *Machine) checkOrder(o *entry.Order, recovery *governance.Recovery, tree Tree) error {
 	edge, err := merkle.EdgeAt(tree, m.tip.size)
 	switch {

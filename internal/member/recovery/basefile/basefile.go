@@ -25,6 +25,9 @@ import (
 // state at that entry. The state's rows follow their empty record, as a snapshot exports them. Then come outlines,
 // which have the hashes of earlier packs, and stretches of earlier history. Each stretch is an edge, entries, waypoints, and a
 // proof that the tree at its end is consistent with the start's.
+//
+// A base whose last entries no root entry follows has an end mark, with the root of its whole tree. Otherwise a later recovery
+// could not tell it from a file that was cut short or damaged there.
 const fileHeader = "tidewater base v1\n"
 
 const (
@@ -34,6 +37,7 @@ const (
 	recordState
 	recordProof
 	recordOutline
+	recordEnd
 )
 
 // BatchBytes is how much of a base is read at a time.
@@ -92,6 +96,12 @@ func (b Writer) Add(entries [][]byte, certificate *entry.Certificate) error {
 		_ = b.record(recordCertificate, certificate.Append(nil))
 	}
 	return b.record(recordEntry, entries...)
+}
+
+// End writes entries that no root entry follows, and the end mark. root is that of the whole base.
+func (b Writer) End(entries [][]byte, root merkle.Hash) error {
+	_ = b.record(recordEntry, entries...)
+	return b.record(recordEnd, root[:])
 }
 
 // ErrDamaged means that the file is not as it was written.
@@ -269,6 +279,8 @@ func (b *Reader) batch() (entries [][]byte, certificates []*entry.Certificate, e
 		}
 		if size += len(content); kind == recordEntry {
 			entries = append(entries, content)
+			continue
+		} else if kind == recordEnd { // The order names that root too.
 			continue
 		}
 		r := entry.NewReader(content)

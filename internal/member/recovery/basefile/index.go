@@ -2,6 +2,7 @@ package basefile
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -41,8 +42,10 @@ type Index struct {
 	// Certificate is its last, or nil. Confirmed says that its entries have the root which that names.
 	Certificate *entry.Certificate
 	Confirmed   bool
-	// Last is the tree just before its last root entry, as that entry has it.
+	// Last is the tree just before its last root entry, as that entry has it. If the file has an end mark, it is the whole tree.
 	Last merkle.Prefix
+	// Marked says that the file has an end mark, and that its entries have the root in that.
+	Marked bool
 	// Damage is set if some entries disagree with the root entry after them. All others can still be read.
 	Damage error
 
@@ -86,9 +89,9 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 			x.pieces = append(x.pieces, piece{before: tree.Clone(), offset: offset()})
 		}
 		kind, content, unread := b.record()
-		if errors.Is(unread, io.EOF) && endsBase(last) {
+		if errors.Is(unread, io.EOF) && (x.Marked || endsBase(last)) {
 			return x, nil
-		} else if unread != nil {
+		} else if unread != nil || x.Marked {
 			return x, cmp.Or(unlessEnd(unread), ErrDamaged)
 		}
 		p, r := &x.pieces[len(x.pieces)-1], entry.NewReader(content)
@@ -112,6 +115,11 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 		case recordState:
 			x.Start, atStart, err = tree.Size(), tree.Clone(), state.SkipRows(b.in)
 			x.StartRoot, stretch = tree.Root(), nil
+		case recordEnd:
+			if root := tree.Root(); !bytes.Equal(content, root[:]) {
+				return x, ErrDamaged
+			}
+			x.Marked, x.Last = true, merkle.Prefix{Size: tree.Size(), Root: tree.Root()}
 		case recordOutline:
 			x.Outlines = append(x.Outlines, content)
 		case recordProof:
@@ -127,7 +135,7 @@ func NewIndex(ctx context.Context, file io.ReaderAt) (*Index, error) {
 	return x, err
 }
 
-// endsBase tells whether a base can end with an entry. nil stands for the end of its earlier history.
+// endsBase tells whether a base can end with an entry and no mark. nil stands for the end of its earlier history.
 func endsBase(last []byte) bool {
 	return last == nil || slices.Contains([]entry.Kind{entry.KindRoot, entry.KindOrder, entry.KindGenesis}, entry.KindOf(last))
 }

@@ -26,7 +26,7 @@ func (p *Pool) addBase(ctx context.Context, source *Source, path string) error {
 	if first, _, _ := x.Read(0); x.Confirmed && len(first) > 0 && x.Damage == nil && merkle.LeafHash(first[0]) != p.genesis.Hash() {
 		return errors.New("it is the base of another ledger")
 	}
-	log := &Log{Source: source, End: x.End, Settled: x.Start, Last: x.Last, reader: earlierBase{x}}
+	log := &Log{Source: source, End: x.End, Settled: x.Start, Last: x.Last, OpenEnd: x.Marked, reader: earlierBase{x}}
 	if c := x.Certificate; c != nil {
 		log.Settled = max(x.Start, min(c.Size, x.End))
 		if x.Confirmed || p.trust.CheckCertificate(c) == nil { // A damaged one would pass for a fork.

@@ -48,7 +48,7 @@ func (p *Pool) addPacks(ctx context.Context, source *Source, from bucket.Source,
 	r := &packs{files: files, chunks: chunks{read: func(name pack.Name, data []byte, offset int64) error {
 		return bucket.Insist(ctx, from, bucket.PackKey(name), data, offset)
 	}}}
-	log := &Log{Source: source, End: files[0].Name.End, Settled: files[0].Name.End, reader: r}
+	log := &Log{Source: source, End: files[0].Name.End, Settled: files[0].Name.End, OpenEnd: true, reader: r}
 	if log.Committed, err = r.lastCheckpoint(log); err != nil {
 		source.NoteDoubt(fmt.Errorf("the end of its packs cannot be read: %w", err))
 	}

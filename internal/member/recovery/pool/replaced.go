@@ -72,6 +72,7 @@ func (p *Pool) addReplacedExport(source *Source, refusal error) error {
 		p.addBefore(replacedBy, keptOf(e, replacedBy.Base), source, log)
 		return nil
 	}
+	log.OpenEnd = true
 	p.addLogs(log)
 	return p.addReplacedProof(Proof{Name: source.Name, Anchor: e.Anchor}, refusal)
 }
@@ -103,7 +104,7 @@ func (p *Pool) cutAtReplaced(source *Source) {
 			if end := max(log.End, log.Settled, log.Last.Size); log.Source == source && end > plan.Base.Size {
 				*log = Log{
 					Source: source, First: min(log.First, plan.Base.Size), End: min(log.End, plan.Base.Size),
-					Settled: min(log.Settled, plan.Base.Certified()), GivenUp: max(log.GivenUp, end), reader: log.reader,
+					Settled: min(log.Settled, plan.Base.Certified()), GivenUp: max(log.GivenUp, end), OpenEnd: true, reader: log.reader,
 				}
 			}
 		}
