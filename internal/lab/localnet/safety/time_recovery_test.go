@@ -33,6 +33,9 @@ func TestARecoveryAfterTheVotersClocksWereFast(t *testing.T) {
 	}
 	r.runMachines()
 	buyer := r.clientAhead("bank2", 0)
+	if shown, err := buyer.Bill(r.within(time.Minute), linearizable, bill); err != nil || shown.Lapsed { // before any write has moved ledger time
+		t.Fatalf("the offer has an hour to run, and is read as %+v (%v)", shown, err)
+	}
 	r.save(buyer, "after", "dated by right clocks")
 	r.expectBill(buyer, bill, false, false)
 }
