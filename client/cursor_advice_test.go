@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -120,31 +120,45 @@ func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
 	}
 }
 
-// The profile's only root lies past the base, where it would differ after an ordinary loss too.
+// No root of the profile shows the fork: its only one lies past the base, where it would differ after an ordinary loss too.
+// Or it has none, since another profile has done the reading.
 func TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		f, dir := newFakes(t), t.TempDir()
-		reader := f.open(dir, client.Options{})
-		for i := range 5 {
-			save(t, reader, record(i))
-		}
-		cursor := reader.CursorAt(client.Query{From: 7})
-		if err := errors.Join(reader.Close(), os.Remove(filepath.Join(dir, "trail"))); err != nil {
-			t.Fatal(err)
-		}
-		f.installBeside(dir, 4, 8)
-		known.Bug(t, "fork-past-last-root", func() error {
-			if undoFrom(t, f.open(dir, client.Options{}), cursor) == 0 {
-				return known.Symptom("the fork began at 4, and the reader goes on from 7")
-			}
-			return nil
+	for name, c := range map[string]struct {
+		from, undo uint64
+		elsewhere  bool
+	}{
+		"past the fork":                     {from: 7, undo: 1},
+		"past the fork, in another profile": {from: 7, undo: 4, elsewhere: true},
+		"before the fork":                   {from: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				f, dir := newFakes(t), t.TempDir()
+				reader := f.open(dir, client.Options{})
+				for i := range 5 {
+					save(t, reader, record(i))
+				}
+				cursor := reader.CursorAt(client.Query{From: c.from})
+				if err := errors.Join(reader.Close(), os.Remove(filepath.Join(dir, "trail"))); err != nil {
+					t.Fatal(err)
+				} else if c.elsewhere {
+					dir = t.TempDir()
+				}
+				named := f.set
+				named.Voters = slices.Clone(named.Voters)
+				named.Voters[1].Name = governance.ForkLabel + "4"
+				f.installBeside(dir, 4, 8, named)
+				if undo := undoFrom(t, f.open(dir, client.Options{}), cursor); undo != c.undo {
+					t.Errorf("the fork began at 4, and the reader is told to undo from %d, not from %d", undo, c.undo)
+				}
+			})
 		})
-	})
+	}
 }
 
 // installBeside installs in a profile the order of a certified base that shares some entries with the ledger.
-func (f *fakes) installBeside(dir string, shared, size uint64) {
-	same := governance.Recovery{Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
+func (f *fakes) installBeside(dir string, shared, size uint64, ended ...entry.NodeSet) {
+	same := governance.Recovery{Ended: ended, Nodes: f.ChangeNodes(governance.Names(f.set), nil).Nodes.Add}
 	trust := f.recoverBeside(shared, size, size, same.Encode()...)
 	if err := installed.Store(dir, f.Genesis, &receipt.Order{Entries: [][]byte{trust.Order().Entry()}, Lineage: trust.Lineage()}); err != nil {
 		panic(err)

@@ -70,7 +70,7 @@ func (c *Client) refuseVoid(query Query) error {
 	return nil
 }
 
-// placeVerdict is what the orders say of a reader's place. They take for granted that the history had no fork.
+// placeVerdict is what the orders say of a reader's place. They know only of the forks that they name.
 type placeVerdict struct {
 	stands bool
 	kept   uint64     // how many of the reader's entries the base has
@@ -100,6 +100,9 @@ func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Tru
 		return v, err
 	}
 	standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen.Newest()})
+	if shared := present.BeforeFork(then, query.From); shared < query.From { // The profile's roots need not be those of this reader's side.
+		standing, kept = receipt.CannotTell, min(kept, shared)
+	}
 	if v.stands, v.kept = standing == receipt.Stands, kept; follows {
 		v.base = present[len(then)].Base
 		if query.From > 1 && query.From <= seen.Newest().Size { // Otherwise another profile has done the reading.
@@ -111,7 +114,7 @@ func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Tru
 
 const maybeVoid = "may be void, and what is not will come again"
 
-// checkKept refuses a query whose reader may have handled entries that the present history lacks. An order does not say whether
+// checkKept refuses a query whose reader may have handled entries that the present history lacks. An order may not know that
 // the history had forked, so the reader keeps only what lies under a checkpoint of its own that is shown to be kept.
 func (c *Client) checkKept(ctx context.Context, query Query, v placeVerdict) error {
 	proved, forked, err := c.newestKept(ctx, v)
@@ -119,7 +122,7 @@ func (c *Client) checkKept(ctx context.Context, query Query, v placeVerdict) err
 	case err != nil:
 		return err
 	case forked && proved < query.From:
-		return c.errPastBase(query, proved, "the other side of a fork", maybeVoid)
+		return c.errPastBase(query, min(proved, v.kept), "the other side of a fork", maybeVoid)
 	case v.stands:
 		return nil
 	}

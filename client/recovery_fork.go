@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
-// An order does not say whether the history had forked. So a profile asks the new nodes for the checkpoints that it had seen
+// An order does not say on which side of a fork a session was, and may not know of the fork. So a profile asks the new nodes for the checkpoints that it had seen
 // before, and notes in an empty file that it has their answer. Until then, each of its clients asks again.
 
 // forkPatience is how long Close waits for that answer, so that a short command gets it too. It does not wait once every node in reach has

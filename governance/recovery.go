@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
@@ -30,6 +32,25 @@ func TimeAfter(p *entry.Plan) entry.Time {
 		return r.LedgerTime
 	}
 	return p.Time
+}
+
+// ForkLabel begins the name of a voter in one of a recovery's ended sets, if the members give up one side of a fork. The number
+// of entries that both sides are known to share follows. No node can have such a name, and old versions of apply refuse a new field.
+const ForkLabel = "fork: "
+
+// ForkOf returns that number, or 0 if the plan names no fork.
+func ForkOf(p *entry.Plan) uint64 {
+	r, err := DecodeRecovery(p.Details)
+	if err != nil || len(r.Ended) == 0 {
+		return 0
+	}
+	for _, voter := range r.Ended[len(r.Ended)-1].Voters {
+		if number, is := strings.CutPrefix(voter.Name, ForkLabel); is {
+			shared, _ := strconv.ParseUint(number, 10, 64)
+			return max(shared, 1)
+		}
+	}
+	return 0
 }
 
 // Encode returns a plan's Details.

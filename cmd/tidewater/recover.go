@@ -67,6 +67,7 @@ type recoverySummary struct {
 	Fingerprint string                 `json:"fingerprint"`
 	Base        uint64                 `json:"base"`           // its size, which is the order's position
 	From        uint64                 `json:"from,omitempty"` // where the base starts, if not at the genesis
+	Fork        uint64                 `json:"fork,omitempty"` // how many entries the base is known to share with a side that is given up
 	Certified   uint64                 `json:"certified"`
 	Time        entry.Time             `json:"time"`
 	Voters      []governance.Admission `json:"voters"`
@@ -82,7 +83,7 @@ type recoverySummary struct {
 
 func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recoverySummary {
 	return &recoverySummary{
-		From:   p.From,
+		From: p.From, Fork: p.Fork,
 		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: governance.TimeAfter(&p.Plan),
 		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Signers: p.Signers, Bears: governance.BearsDishonestMember(p.Set),
 		Losses: append([]recovery.Loss{}, p.Losses...), Sources: p.Sources, Objections: objections,
@@ -93,6 +94,9 @@ func (s *recoverySummary) write(w io.Writer) {
 	steps := []string{
 		fmt.Sprintf("keep the first %d entries, of which a certificate covers %d, and make any later ones void", s.Base, s.Certified),
 		fmt.Sprintf("go on at ledger time %v, under version %d of apply or a later one, and lapse every open proposal", s.Time, governance.RecoveryOrders.Version()),
+	}
+	if s.Fork > 0 {
+		steps = append(steps, fmt.Sprintf("give up one side of a fork, and have every reader undo what it has read from position %d on", s.Fork))
 	}
 	for _, set := range s.Ends {
 		steps = append(steps, fmt.Sprintf("end node set %d for good: %s", set.Number, strings.Join(governance.Names(set), ", ")))

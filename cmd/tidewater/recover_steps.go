@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -43,6 +44,7 @@ base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 	cards := flags.StringArray("voter", nil, "the signed `card` of a new voter, or its folder; give one for each")
 	signers := flags.StringSlice("signer", nil, "`names` of the members whose signatures make the order (default: the fewest that suffice, the owners of the first voters first)")
 	replaces := flags.StringArray("replaces", nil, "the `file` of an earlier plan that some members have signed; may be repeated")
+	dropped := flags.StringArray("dropped", nil, "a `source` from the side of a fork that the members give up, at best a disk or an export; may be repeated")
 	out := flags.String("out", "recovery", "a new `folder` for the plan and the base, with room for the ledger's state meanwhile")
 	require(cmd, "voter")
 	cmd.RunE = func(cmd *cobra.Command, sources []string) error {
@@ -71,6 +73,12 @@ base into a new folder. It needs room in TMPDIR for a copy of each disk's log.`,
 			return err
 		}
 		defer inputs.Pool.Close()
+		if len(*dropped) > 0 {
+			if inputs.Dropped, err = pool.OpenReplacing(cmd.Context(), g.Genesis, inputs.Trust, g.trust, *dropped...); err != nil {
+				return err
+			}
+			defer inputs.Dropped.Close()
+		}
 		plan, err := inputs.Save(cmd.Context(), *out)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -16,6 +17,7 @@ type Era []Step
 type Step struct {
 	Name string // the start of its fingerprint
 	Base entry.Base
+	Fork uint64 // how many entries its base is known to share with a side of a fork that it has given up, or 0 if it names none
 }
 
 // EraOf returns the era that follows a trust's newest order.
@@ -23,6 +25,7 @@ func EraOf(trust *receipt.Trust) (era Era) {
 	links := trust.Lineage().Links
 	for _, o := range trust.Orders() {
 		era = era.Then(*links[o.Set.Number-1].Fingerprint, o.Base)
+		era[len(era)-1].Fork = governance.ForkOf(&o.Plan)
 	}
 	return era
 }
@@ -52,6 +55,17 @@ func (e Era) Shared(other Era) (n int) {
 		n++
 	}
 	return n
+}
+
+// BeforeFork returns how many of the entries that were read in an era lie before any fork that the orders since have named.
+func (e Era) BeforeFork(then Era, size uint64) uint64 {
+	shared := e.Shared(then)
+	for _, step := range slices.Concat(e[shared:], then[shared:]) {
+		if step.Fork > 0 {
+			size = min(size, step.Fork)
+		}
+	}
+	return size
 }
 
 // Place is how far somebody has read the committed entries.

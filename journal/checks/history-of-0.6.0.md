@@ -32,7 +32,7 @@ An order's time both tells the two histories apart and sets ledger time, and `pr
 | case | verdict |
 |---|---|
 | `row-in-no-copy-past-a-loss` | Yes, if no pooled receipt has the lost entries either. Only a digest of the row is left, and a ledger that went on without it could issue a live bill again. |
-| `fork-past-last-root` | No, so it is a bug. To refuse a cursor that no proved root covers costs its reader only time. And members who choose a side know of the fork, so the order could name it. |
+| `fork-past-last-root` | No, so it is a bug. To refuse a cursor that no proved root covers costs its reader only time. And members who choose a side know of the fork, so the order could name it. [It now does.](../bugs/recovery/reader-of-dropped-fork-misled.md) |
 | A damaged last write needs only `--accept-loss`. | No. Another copy saves it, so it [now needs `--give-up`](../bugs/recovery/damaged-last-write-passes-for-loss.md). |
 | So do the writes after a bucket's last root entry. | The flag is right, but the loss is a bug (`plan-drops-writes-past-last-root`). Each whole request there is signed and can be replayed, so a base could end with it. One plan for a generated ledger left out 3,418 entries so. It is [since fixed](../bugs/recovery/plan-drops-writes-past-last-root.md). |
 

@@ -8,13 +8,14 @@ import (
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 )
 
-// Risk is a kind of objection to a plan that a member may overrule.
+// Risk is a kind of objection to a plan that a member must deal with.
 type Risk string
 
 // The risks.
 const (
 	RiskLoss        Risk = "loss"        // the base lacks something that the member or the pool has
 	RiskUnread      Risk = "unread"      // a source may hold saved writes that could not be read or used
+	RiskFork        Risk = "fork"        // the member has seen a side of a fork that the plan gives up in silence; nothing overrules that
 	RiskTime        Risk = "time"        // ledger time would go on from well past the member's clock
 	RiskUnprotected Risk = "unprotected" // the old voters bore a dishonest member, and the new ones do not
 )
@@ -26,10 +27,12 @@ type Objection struct {
 	Source string `json:"source,omitempty"` // for RiskUnread, the name by which a member gives it up
 }
 
-// CheckGivenUp refuses unless a member has named every source that the objections are in doubt about.
+// CheckGivenUp refuses unless a member has named every source that the objections are in doubt about. A fork must be named in the plan itself.
 func CheckGivenUp(objections []Objection, names []string) error {
 	for _, o := range objections {
-		if o.Risk == RiskUnread && !slices.ContainsFunc(names, func(name string) bool { return filepath.Clean(name) == filepath.Clean(o.Source) }) {
+		if o.Risk == RiskFork {
+			return fmt.Errorf("nothing was signed or changed, because %s", o.Reason)
+		} else if o.Risk == RiskUnread && !slices.ContainsFunc(names, func(name string) bool { return filepath.Clean(name) == filepath.Clean(o.Source) }) {
 			return fmt.Errorf("nothing was signed or changed, because %s.\nMend that source or find another copy, and have the plan made again. "+
 				"If nobody can, sign with --give-up %q, since --accept-loss does not cover what is unknown", o.Reason, o.Source)
 		}

@@ -20,6 +20,7 @@ type Plan struct {
 	entry.Plan
 	Recovery *governance.Recovery // its Details, less the Signers
 	Signers  []string             // those whose signatures make the order, in ascending order
+	Fork     uint64               // if it gives up one side of a fork, how many entries both sides are known to share; otherwise 0
 	before   receipt.Order        // the base's lineage, and the orders in that
 
 	// The rest is the planner's word, and is not signed. apply works the first two out for itself.
@@ -66,7 +67,7 @@ func ParsePlan(text []byte) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{
-		Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold,
+		Plan: o.Plan, Fork: governance.ForkOf(&o.Plan), before: file.Before, Classes: file.Classes, Threshold: file.Threshold,
 		Losses: file.Losses, Sources: file.Sources, From: file.From, Unproved: file.Unproved,
 	}
 	if p.Recovery, p.Signers, err = decodeDetails(o.Details); err != nil {

@@ -146,7 +146,7 @@ func TestASignerFindsThatTheBaseLiesOnAFork(t *testing.T) {
 	signer.Evidence = []string{own.save("two")}
 	_, err := signer.Review(t.Context(), plan)
 	check(t, err, "name that file with --base")
-	if objections := must(own.review(signer, plan, base)); len(objections) != 1 || objections[0].Risk != recovery.RiskLoss {
+	if objections := must(own.review(signer, plan, base)); len(objections) != 2 || objections[0].Risk != recovery.RiskLoss || objections[1].Risk != recovery.RiskFork {
 		t.Fatal(objections)
 	}
 }

@@ -70,7 +70,8 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 		return nil, err
 	}
 	seen := []merkle.Prefix{client.StoredCheckpoint(s.Profile, trust), client.StoredCheckpoint(s.Profile, kept)}
-	base, err := p.hashFile(ctx, s.Base, own, seen)
+	sides := own.Sides()
+	base, err := p.hashFile(ctx, s.Base, own, sides, seen)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +83,7 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 			objections = append(objections, o)
 		}
 	}
+	objections = append(objections, p.unnamedForks(sides, base, trust.Orders()[len(kept.Orders()):])...)
 	object := func(risk Risk, format string, args ...any) {
 		objections = append(objections, Objection{Risk: risk, Reason: fmt.Sprintf(format, args...)})
 	}

@@ -16,7 +16,7 @@ import (
 //
 // The members sign that list too, or a planner could show each a different one. Version 4 of apply refuses a new field, so the list
 // is the last of the plan's ended sets: the base's own set once more, with the list in place of its first voter's name. That demands
-// nothing new of the signers, and no node can have such a name.
+// nothing new of the signers, and no node can have such a name. The second voter's name likewise holds the plan's fork, if it has one.
 const signersLabel = "signers: "
 
 var errEarlierRelease = errors.New("the plan is of an earlier release, which passed over what it could not read, and named no signers: have it made again")
@@ -55,10 +55,13 @@ func (p *Plan) nameSigners(roster *governance.Roster, chosen []string) error {
 
 func (p *Plan) encodeDetails() []byte {
 	list := p.Ends()[0]
-	if list.Voters = slices.Clone(list.Voters); len(p.Signers) == 0 || len(list.Voters) == 0 {
+	if list.Voters = slices.Clone(list.Voters); len(p.Signers) == 0 || len(list.Voters) < 2 {
 		return p.Recovery.Encode()
 	}
 	list.Voters[0].Name = signersLabel + strings.Join(p.Signers, " ")
+	if p.Fork > 0 {
+		list.Voters[1].Name = fmt.Sprint(governance.ForkLabel, p.Fork)
+	}
 	signed := *p.Recovery
 	signed.Ended = append(slices.Clip(signed.Ended), list)
 	return signed.Encode()

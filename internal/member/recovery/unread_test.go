@@ -160,7 +160,8 @@ func TestDisksOfBothSidesOfAForkAreRefused(t *testing.T) {
 	plan, base := h.mustKeep(59, longer, counter)
 	signer := h.signer()
 	signer.Evidence = []string{shorter, h.export(newPath(t), 41)}
-	if objections := must(h.review(signer, plan, base)); len(objections) != 2 || objections[1].Reason != (recovery.Loss{Source: shorter, Size: other.sizeAfter(43), Saved: true}).String() {
+	if objections := must(h.review(signer, plan, base)); len(objections) != 3 || objections[2].Risk != recovery.RiskFork ||
+		objections[1].Reason != (recovery.Loss{Source: shorter, Size: other.sizeAfter(43), Saved: true}).String() {
 		t.Errorf("a signer of the shorter side is told %v", objections)
 	}
 }

@@ -16,10 +16,19 @@ So it may be told to undo too much, and never too little. The excess is at most 
 - To take roots from each event's path. The pages of a member's feed have no paths.
 - To refuse a cursor within the base unless a proved root lies past it. That would stop lagging readers after an ordinary recovery, which the manual promises to go on.
 
-**What the trail cannot show** (`fork-past-last-root`). A cursor within the base goes on if the fork began after the last root that its profile has within the base. An ordinary loss leaves that profile the same evidence. It is [an open bug](../../checks/history-of-0.6.0.md), since the last rejected option would end it.
-[A patch](reader-of-dropped-fork-misled.patch) takes that option, and passes the client's tests of cursors. It is not applied, since two drills fail with it: `TestOnlyAnExportIsLeft` and `TestAFeedHandsOnNothingThatIsKnownToBeVoid`.
-Neither has a fork, and each reader was told to undo its whole history, since its profile had no root within the base. The drills and the bug's test demand opposite answers from the same evidence.
-So either that promise of the manual goes, or the evidence must grow: the order names the fork, or a cursor carries the root at its own position.
-A cursor that another profile has read is judged by the order alone.
+**What the trail cannot show** (`fork-past-last-root`). A cursor within the base went on if the fork began after the last root that its profile had within the base, or if another profile had read it.
+An ordinary loss leaves a profile the same evidence. A patch that took the last rejected option failed two drills with no fork, whose readers were told to undo everything. So the evidence had to grow.
 
-**Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
+**Second fix: the order names the fork.** The planner gives a source of the other side with `--dropped`. The plan compares that source's tree with the base's at sizes that thin with age, and names the largest at which they match.
+Clients refuse every cursor past that size, on either side. A signer makes the same comparison with its own nodes and evidence, and cannot sign a plan that names no fork or too late a one.
+The number stands in the set that [names the signers](two-orders-of-one-plan.md), so no version of `apply` and neither verifier changes.
+
+**Rejected for it.**
+- A cursor that carries the root at its own position. It would also show forks that nobody knows of, but the pages of a member's feed have no paths, and stored cursors have no root.
+- A position that the planner types. One that is too large would mislead readers in silence.
+- A mere flag, with the trail to say where. A cursor may have been read by another profile, on the other side.
+- A new field in the order's details. The frozen versions of `apply` refuse one.
+
+**What remains.** If neither the planner nor a signer pools a copy of the other side, the order names no fork, and only the trail can show it. A signer whose only evidence is its session's root is warned, and can accept that as a loss. Clients of 0.5.0 do not read the number.
+
+**Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
