@@ -108,6 +108,8 @@ type Client struct {
 	network    network
 	writer     writer
 	gets       gets
+	followed   recentlyFollowed
+	book       bookFile
 	boxes      sync.Pool // of remindedBox
 	session    session.Session
 	disk       profileDisk
@@ -152,7 +154,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	c.life, c.end = context.WithCancel(context.Background())
-	c.handshakeTurn = make(chan struct{}, 1)
+	c.handshakeTurn, c.book.filling = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.disk = newProfileDisk(c.life, profile.Dir, options)
 	if options.Governing {
 		c.credential = profile.GovernanceKey
@@ -206,6 +208,7 @@ func (c *Client) Close() (err error) {
 		if c.tended != nil {
 			c.background.Go(func() { door.Wait(c.tended) })
 		}
+		c.book.close()
 		err = c.session.Close()
 		c.background.Wait()
 	})

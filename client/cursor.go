@@ -95,6 +95,7 @@ func (s *Span) Events() iter.Seq2[Event, error] {
 			if err != nil {
 				err = fmt.Errorf("position %d: %w", e.Position, err)
 			}
+			event.After = s.after[e.Position]
 			if event.markLate(s.late); !yield(event, err) || err != nil {
 				return
 			}

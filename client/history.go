@@ -125,6 +125,8 @@ type Query struct {
 	Node   string        // the node to ask; the default is Options.Node, or else any
 	// MarkLate has Span.Events say which are of late drawings, at the cost of reading those drawings.
 	MarkLate bool
+	// States has Span.Events say what state each has left, at the cost of reading the earlier events that the client has not met.
+	States bool
 	// NoKeys leaves Entry.Key 0, and ignores Bytes.
 	NoKeys bool
 
@@ -153,7 +155,8 @@ type Span struct {
 	Certificate *entry.Certificate
 	Node        string // who answered
 
-	late map[uint64]bool // by position
+	late  map[uint64]bool // by position
+	after map[uint64][]State
 }
 
 // Entries returns one span of the ledger. A member's is selected by a roster that is not behind the session
@@ -222,6 +225,11 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	}
 	if query.MarkLate {
 		if err := c.findLate(ctx, query.Node, span); err != nil {
+			return nil, err
+		}
+	}
+	if query.States {
+		if err := c.findStates(ctx, order, query.Node, span); err != nil {
 			return nil, err
 		}
 	}

@@ -27,6 +27,7 @@ type Event struct {
 	Description string           `json:"description"`
 	Details     trade.Event      `json:"details,omitzero"`
 	Late        bool             `json:"late,omitempty"`    // its drawing was presented late; in a history, or with Query.MarkLate
+	After       []State          `json:"after,omitempty"`   // with Query.States: each bill, credit and drawing of the event, as it has left them
 	Version     uint64           `json:"version,omitempty"` // in a history: the document's, after the event
 	Receipt     *receipt.Receipt `json:"receipt,omitempty"` // in a history; it has been verified
 	Write       entry.Write      `json:"-"`

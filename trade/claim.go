@@ -32,11 +32,15 @@ func (c *Claim) Summary(id string) string {
 	if c.Version == 0 {
 		return "bill " + id + " had not been issued"
 	}
-	b := Bill{
+	b := c.bill(id)
+	return b.summary("was")
+}
+
+func (c *Claim) bill(id string) Bill {
+	return Bill{
 		ID: id, State: c.State, Holder: c.Holder, Endorsee: c.Endorsee, Straight: c.Straight, Named: c.Named, Pledged: c.Pledged,
 		Credit: c.Credit, Drawing: c.Drawing, Offer: c.Offer, History: History{Version: c.Version},
 	}
-	return b.summary("was")
 }
 
 func (c *Claim) append(b []byte) []byte {

@@ -100,6 +100,7 @@ func (w *world) try(member string, write entry.Write) error {
 	if err == nil {
 		w.checkConcerned(write, concerned)
 		w.checkFollowed(member, write)
+		w.checkStandings(member, write)
 	}
 	return err
 }
