@@ -21,8 +21,8 @@ func (w *world) checkStandings(member string, write entry.Write) {
 		if w.rows[key] != nil {
 			got = must(trade.FollowFromRow(kind, id, w.rows[key]))
 		}
-		if drawing := string(trade.DrawingKey(id, e.Drawing)); w.changes[drawing] != nil {
-			_, _ = got.AddDrawing(e.Drawing, w.rows[drawing]), want.AddDrawing(e.Drawing, w.changes[drawing]) // a new one has no row
+		if drawing := trade.DrawingKey(id, e.Drawing); w.changes[string(drawing)] != nil {
+			_, _ = got.AddDrawing(e.Drawing, w.rows[string(drawing)]), want.AddDrawing(e.Drawing, w.changes[string(drawing)]) // a new one has no row
 		}
 		err := got.Follow(w.position, member, w.time, write)
 		got = must(trade.DecodeFollowed(kind, id, got.Encode()))
