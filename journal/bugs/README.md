@@ -61,7 +61,7 @@ Elections, replication, changes of the voters and ledger time.
 - [A step back of all clocks let the next step ahead count at once](consensus/title5-step-back-opens-step-ahead.md)
 - [One member's fast clocks moved ledger time ahead while another voter was down](consensus/last5-one-members-fast-clock-leaps-time.md)
 - [Writes waited 5 s after an outage of two days](consensus/lead4-long-outage-delays-writes.md)
-- [A transition on the enlistments of wiped joiners halts the ledger (open)](consensus/lead4-old-enlistments-halt-ledger.md)
+- [A transition on the enlistments of wiped joiners halted the ledger](consensus/lead4-old-enlistments-halt-ledger.md)
 - [Members that all reach one follower do not stop a leap (fixed from version 6)](consensus/members-at-one-node-hold-no-time.md)
 - [One slow voter in a bare majority of an odd set backdates writes (fixed from version 6)](consensus/slow-voter-backdates-odd-set.md)
 - [A dishonest leader halted an even set with a long uncommitted tail](consensus/core6-liar-long-tail-halts.md)

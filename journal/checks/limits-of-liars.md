@@ -8,7 +8,7 @@ It read [the protocol](../../docs/protocol.md), the code of elections, confirmat
 | `lying-voter`, `restored-with-counter`, `clone-beyond-a-split` | The argument holds. |
 | `retired-keys-forge` | It holds only for a verifier that knows nothing later. `verify --as` knew more and ignored it, which is fixed. |
 | `void-receipt-without-order` | It holds. |
-| `lead4-old-enlistments-halt-ledger` | It is refuted, so this stays a bug. |
+| `lead4-old-enlistments-halt-ledger` | It is refuted, so this stayed a bug, and has since been fixed. |
 
 ## One faulty voter in an odd set
 
@@ -50,11 +50,11 @@ The argument was that trusting a wiped joiner's counter would trade a curable ha
 But the old voters need not take the transition. They ping the joiners, and each answer says whether the sender's disk is sound. [An earlier note](../bugs/consensus/early-transition-halts.md) rejected such a check, because a follower that cannot hear one joiner would refuse an honest transition.
 That objection falls if the follower declines only while it finds *no majority* of the new set able to count. Nothing can commit on that log meanwhile anyway.
 
-We tried that in [a patch of about 15 lines](limits-of-liars.patch). The find's script saved no write in 40 s without the patch, and saved one with it, in one run each. The simulator's stories of transitions, and its usual seeds with and without a faulty voter, passed.
+We tried that in a patch of about 15 lines. The find's script saved no write in 40 s without the patch, and saved one with it, in one run each. The simulator's stories of transitions, and its usual seeds with and without a faulty voter, passed.
 
-The patch is not in the product, for two reasons:
+The patch did not go into the product, for two reasons:
 
 - It does not close the case. If only one of two joiners is wiped, the liar completes the majority, and can then leave. A stricter test would make followers decline an honest transition that others already hold.
 - A follower behind a firewall may never hear the joiners that the leader hears. The patch has not been tried with such links, and a change that finishes today could stall.
 
-Nothing shows that these cannot be overcome, so the case stays among the bugs.
+Nothing shows that these cannot be overcome, so the case stayed among the bugs. [A later fix](../bugs/consensus/lead4-old-enlistments-halt-ledger.md) overcomes both.

@@ -24,7 +24,7 @@ var errNotCertified = errors.New("the certificate that came with it is not for t
 
 // yieldsToCertificate tells whether admit would have taken the unit, had it been certified.
 func yieldsToCertificate(refusal Refusal, why error) bool {
-	return refusal == RefusedDate || errors.Is(why, errTailFull)
+	return refusal == RefusedForNow || errors.Is(why, errTailFull)
 }
 
 // aside is the entries that wait.

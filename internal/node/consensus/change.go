@@ -88,6 +88,9 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	if len(next.Voters)-len(cut) < next.Majority() {
 		return strings.Join(cut, ", ") + " to reach a majority of the old set and of the new"
 	}
+	if !c.hasWitness(next) {
+		return "a voter other than the leader to reach the new nodes"
+	}
 	return ""
 }
 

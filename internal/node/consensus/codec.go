@@ -173,7 +173,7 @@ func Decode(b []byte) (*Message, error) {
 		}
 	case KindAck:
 		m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored = number(), number(), number(), number(), number(), number()
-		m.Refusal, m.Reach, m.Span, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), time.Duration(number()), r.Time()
+		m.Refusal, m.Reach, m.Span, m.Clock = Refusal(r.Below(uint64(RefusedForNow)+1)), time.Duration(number()), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Reluctant, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
 	case KindSignatures:

@@ -27,7 +27,7 @@ func sampleMessages() []*Message {
 		},
 		{Kind: KindAppend, Vouched: true, Entries: [][]byte{}},
 		{
-			Kind: KindAck, Term: 1, Size: 2, Commit: 3, Round: 4, Epoch: 5, Stored: 6, Refusal: RefusedDate, Reach: 7, Span: 9, Clock: 8,
+			Kind: KindAck, Term: 1, Size: 2, Commit: 3, Round: 4, Epoch: 5, Stored: 6, Refusal: RefusedForNow, Reach: 7, Span: 9, Clock: 8,
 			Nonce: nonce, Confirmed: true, Reluctant: true, Signatures: signatures, Certificate: certificate,
 		},
 		{Kind: KindAppend, Supplier: "n5", Entries: [][]byte{}},

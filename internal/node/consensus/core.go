@@ -226,9 +226,7 @@ func (c *Core) stepInTerm(from string, m *Message) {
 	case KindPrefix:
 		c.onPrefix(m)
 	case KindEnlistment:
-		if c.leading != nil && c.leading.byName[from] != nil {
-			c.leading.byName[from].enlistment = &m.Signature
-		}
+		c.onEnlistment(from, m)
 	case KindAskReading:
 		c.onAskReading(from)
 	case KindReading:

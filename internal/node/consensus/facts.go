@@ -62,7 +62,7 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 
 // firmRefusal leaves out a follower that lags. And one with a slow clock refuses a date only until it has asked the others for theirs.
 func (c *Core) firmRefusal(p *progress) Refusal {
-	if p == nil || p.match < c.commit || p.refusal == RefusedDate && c.clock.since(p.acceptedAt) < c.timing.ElectionTimeout+2*c.reach {
+	if p == nil || p.match < c.commit || p.refusal == RefusedForNow && c.clock.since(p.acceptedAt) < c.timing.ElectionTimeout+2*c.reach {
 		return NotRefused
 	}
 	return p.refusal

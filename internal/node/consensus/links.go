@@ -90,7 +90,8 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
-	l.logTime = m.LogTime
+	l.logTime, l.settled = m.LogTime, m.Traits.has(Settled)
+	c.peers.heardDisk(from, m.Sound)
 	c.heardLog(from, m)
 	c.considerForaging(from, m)
 	c.peers.heardClock(from, m)
@@ -123,7 +124,7 @@ func (c *Core) onPing(from string, m *Message) {
 	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
 		sentAt = max(sentAt, min(sentAt+c.clock.waited(m), math.MaxInt64-1)) // the peer chooses SentAt, so the sum may overflow
 	}
-	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts())
+	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts()) | Settled.when(c.settled())
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),

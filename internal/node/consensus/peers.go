@@ -40,6 +40,8 @@ type link struct {
 
 	startingUntil time.Duration // until then, its word that it is starting holds
 	logTime       entry.Time    // by its last pong; 0 if that did not say
+	soundUntil    time.Duration // until then, its word holds that its disk is sound
+	settled       bool          // by its last pong
 	campaigned    bool          // on this connection
 	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
 
@@ -97,6 +99,16 @@ func (p *peers) answersLate(name string) bool {
 func (p *peers) hasAnswered(l *link) bool {
 	return l.up && l.sampled > 0 && p.clock.since(l.answeredAt) < 3*p.timing.Ping
 }
+
+// heardDisk takes a node's word on whether it counts, or could by its own disk.
+func (p *peers) heardDisk(name string, sound bool) {
+	l := p.link(name)
+	if l.soundUntil = 0; sound {
+		l.soundUntil = p.clock.now + 3*p.timing.Ping
+	}
+}
+
+func (p *peers) latelySound(name string) bool { return p.clock.now < p.link(name).soundUntil }
 
 // shaky tells whether the link to a node has closed of late, and so may close again.
 func (p *peers) shaky(name string) bool { return p.clock.now < p.link(name).shakyUntil }

@@ -42,6 +42,9 @@ const Proved Traits = Wider
 // Doubts is a trait of a pong. Its sender finds that an election may be near.
 const Doubts Traits = Idle
 
+// Settled is a trait of a pong. Its sender's log holds no change of nodes that has yet to commit. Releases before 0.6.0 never say so.
+const Settled Traits = SlowDisk
+
 // Foraged is the one trait of a request for entries that no leader has prompted, and of the appends that answer it, beside Said.
 const Foraged Traits = Fetching
 

@@ -20,4 +20,4 @@ Followers check them, and `apply` does not: they protect progress, so an auditor
 
 **Test.** `TestALiarThatBeginsATransitionEarly`, also with forged enlistments. The seeds with a faulty voter make such transitions honestly.
 
-**What remains.** Odd sets have no enlistments, since their dishonest voter can fork anyway. A new node that enlists and then loses its disk is a second fault.
+**What remains.** Odd sets have no enlistments, since their dishonest voter can fork anyway. A new node that enlists and then loses its disk needed [a further fix](lead4-old-enlistments-halt-ledger.md).
