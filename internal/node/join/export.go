@@ -52,10 +52,9 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	if err := n.learnHashes(export); err != nil {
 		return 0, err
 	}
-	for _, chunk := range n.chunks() { // The node's own files may have waited for those hashes.
-		_ = n.reclaim(ctx, chunk) // If that fails, the export may have the same.
-	}
-	return n.copyFrom(ctx, export, n.chunks(), n.Ledger.Fill, func(span ledger.Span) error {
+	_ = n.reclaimAll(ctx) // Its own files may have waited for those hashes. If that fails, the export may have the same.
+	offered := copies.Within(asCounted(n.Ledger.Missing()), copies.Without([]copies.Span{{End: export.Size()}}, export.Gaps()))
+	return n.copyFrom(ctx, export, n.chunksOf(offered).list(), n.Ledger.Fill, func(span ledger.Span) error {
 		if !n.Bucket.Wants(span) {
 			return errNotNow
 		} else if n.mayOutgrowDisk(span) && n.Ledger.NearlyFull() {

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// chunkEntries is how much history one source is asked for in a row. It is a whole number of bundles.
-	chunkEntries = 1 << 15
-
 	// A hole that nobody can fill is tried again at most this rarely, and logged each complainEvery.
 	maxFillPause  = 2 * time.Second
 	complainEvery = time.Minute
@@ -56,20 +53,6 @@ func (n *Node) Keep(ctx context.Context) {
 	}
 }
 
-// chunks cuts the holes at the multiples of chunkEntries, and between segments. The newest comes first: recent history is asked for
-// most, and older leftovers cannot be checked without it.
-func (n *Node) chunks() (cut []ledger.Span) {
-	length := min(chunkEntries, n.Ledger.SegmentEntries())
-	for _, span := range n.Ledger.Missing() {
-		for span.First < span.End {
-			end := min(span.End, span.First/length*length+length)
-			cut, span.First = append(cut, ledger.Span{First: span.First, End: end}), end
-		}
-	}
-	slices.Reverse(cut)
-	return cut
-}
-
 func (n *Node) wantedEntries() uint64 {
 	return copies.Entries(copies.Without(n.takeStock(), n.excused()))
 }
@@ -98,29 +81,53 @@ func (n *Node) fill(ctx context.Context) {
 }
 
 // fillPass goes over the holes once. After a pass that brought nothing it tries the less likely sources
-// too. The error is one of the failures, for the log.
+// too. It passes over what none of them has in one step, however long that is. The error is one of the failures, for the log.
 func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 	pick := n.historySources(stalled)
 	if stalled > 0 {
-		for _, chunk := range n.chunks() {
-			failed = cmp.Or(failed, n.reclaim(ctx, chunk))
-		}
-		failed = errors.Join(failed, n.fillFromExport(ctx, n.FillFrom), n.fetchHashes(ctx, pick()))
+		failed = errors.Join(n.reclaimAll(ctx), n.fillFromExport(ctx, n.FillFrom), n.fetchHashes(ctx, pick()))
 	}
-	jobs := slices.DeleteFunc(n.chunks(), func(chunk ledger.Span) bool { return !n.Bucket.Wants(chunk) })
-	if len(jobs) == 0 {
+	jobs := n.chunksOf(n.wantedFromPeers())
+	if jobs.count == 0 {
 		return failed
 	}
-	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), len(jobs),
-		func(l *link, job int) (bool, error) {
-			if !n.Bucket.Wants(jobs[job]) {
-				return false, nil
-			}
-			spans, err := n.claimedBy(l, jobs[job])
-			return len(spans) > 0, err
-		},
-		func(l *link, job int) error { return n.fillChunk(ctx, l, jobs[job]) },
+	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), jobs.count,
+		func(l *link, job int) (int, error) { return n.nextClaimed(l, jobs, job) },
+		func(l *link, job int) error { return n.fillChunk(ctx, l, jobs.at(job)) },
 	).err)
+}
+
+// wantedFromPeers returns the holes, less the segments for which the bucket comes first.
+func (n *Node) wantedFromPeers() (wanted []copies.Span) {
+	holes := asCounted(n.Ledger.Missing())
+	if n.Bucket == nil {
+		return holes
+	}
+	for segments, i := newChunks(holes, n.Ledger.SegmentEntries()), 0; i < segments.count; i++ {
+		part := segments.at(i)
+		if last := len(wanted) - 1; !n.Bucket.Wants(part) {
+			continue
+		} else if last >= 0 && wanted[last].First == part.End {
+			wanted[last].First = part.First
+		} else {
+			wanted = append(wanted, copies.Span(part))
+		}
+	}
+	slices.Reverse(wanted)
+	return wanted
+}
+
+// nextClaimed returns the number of the first chunk, from a given one on, of which a source says that it can give some.
+func (n *Node) nextClaimed(l *link, jobs chunks, job int) (int, error) {
+	for job < jobs.count {
+		chunk := jobs.at(job)
+		spans, err := n.claimedBy(l, chunk)
+		if err != nil || len(spans) > 0 && n.Bucket.Wants(chunk) {
+			return job, err
+		}
+		job = max(job+1, jobs.firstBefore(l.holding.lastMayHold(chunk.First)))
+	}
+	return job, nil
 }
 
 // historySources adds retired nodes once the others have brought nothing. Most of those are off for good.
@@ -145,6 +152,14 @@ func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
 		}
 	}
 	return missing
+}
+
+// reclaimAll is reclaim for every hole that may have something on the disk.
+func (n *Node) reclaimAll(ctx context.Context) (failed error) {
+	for _, chunk := range n.chunksOf(asCounted(n.Ledger.Reclaimable())).list() {
+		failed = cmp.Or(failed, n.reclaim(ctx, chunk))
+	}
+	return failed
 }
 
 // reclaim takes back what the node's own disk has of a chunk's holes, as after a crash, the loss of the base, or

@@ -27,7 +27,12 @@ func TestFarSourcesGiveOnlyWhatTheNearOnesDoNot(t *testing.T) {
 		bubble.Run(t, func(t *testing.T) {
 			n := &Node{Peers: regions{func() []string { return []string{"far1", "near1", "far2", "near2"} }}}
 			var fromFar atomic.Int32
-			suits := func(l *link, job int) (bool, error) { return job < nearGives || strings.HasPrefix(l.name, "far"), nil }
+			suits := func(l *link, job int) (int, error) {
+				if job < nearGives || strings.HasPrefix(l.name, "far") {
+					return job, nil
+				}
+				return jobs, nil
+			}
 			result := n.shareAmong(t.Context(), n.sources(0, nobodyBanned), 2, jobs, suits, func(l *link, _ int) error {
 				if time.Sleep(time.Second); strings.HasPrefix(l.name, "far") {
 					fromFar.Add(1)

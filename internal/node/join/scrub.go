@@ -15,7 +15,8 @@ const (
 	// The scrub reads 2 MiB of history a second, so it covers 400 GB in under three days.
 	scrubBytes      = 256 << 10
 	scrubPause      = 125 * time.Millisecond
-	stateScrubBytes = 512 << 10 // a second
+	stateScrubBytes = 512 << 10 // a second, or more if a pass over the state would take longer than stateScrubTime
+	stateScrubTime  = 3 * 24 * time.Hour
 	// scrubRest follows each full pass, so that a small store is not read without end.
 	scrubRest = 10 * time.Second
 )
@@ -59,7 +60,8 @@ func (n *Node) check(position uint64) uint64 {
 // scrubState ends at damage, which stops the state machine. Its owner hears of it from there.
 func (n *Node) scrubState(ctx context.Context) {
 	for wake.Sleep(ctx, scrubRest) {
-		if n.State.Scrub(ctx, stateScrubBytes) != nil {
+		needed := int64(n.State.StoreStats().DiskBytes) / int64(stateScrubTime/time.Second)
+		if n.State.Scrub(ctx, max(stateScrubBytes, needed)) != nil {
 			return
 		}
 	}

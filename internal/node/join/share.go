@@ -69,13 +69,13 @@ type pass struct {
 // takes the next job that no other has, so a quick source does more. A job that fails is free again; unless
 // it was refused, its connection is given up. A far source stands by for as long as a near one is at work.
 func (n *Node) share(ctx context.Context, pick func() []string, streams, jobs int, do func(l *link, job int) error) pass {
-	return n.shareAmong(ctx, pick, streams, jobs, func(*link, int) (bool, error) { return true, nil }, do)
+	return n.shareAmong(ctx, pick, streams, jobs, func(_ *link, job int) (int, error) { return job, nil }, do)
 }
 
 // shareAmong is share for jobs that not every source can do. A source takes only those that suit it, so
-// it keeps none from a source that could do it.
+// it keeps none from a source that could do it. suited returns the first such job from a given one on, or jobs.
 func (n *Node) shareAmong(
-	ctx context.Context, pick func() []string, streams, jobs int, suits func(l *link, job int) (bool, error), do func(l *link, job int) error,
+	ctx context.Context, pick func() []string, streams, jobs int, suited func(l *link, job int) (int, error), do func(l *link, job int) error,
 ) pass {
 	taken := make([]atomic.Bool, jobs)
 	var mutex sync.Mutex
@@ -107,12 +107,11 @@ func (n *Node) shareAmong(
 			if sources.spares(name) {
 				return true
 			}
-			suited, err := suits(l, job)
-			if err != nil {
+			if job, err = suited(l, job); err != nil {
 				note(name, err)
 				return false
 			}
-			if !suited || taken[job].Swap(true) {
+			if job == jobs || taken[job].Swap(true) {
 				continue
 			}
 			err = do(l, job)

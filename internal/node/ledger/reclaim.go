@@ -101,6 +101,15 @@ func (a *archive) readFound(in io.ReaderAt, found *findings, position uint64, be
 	return b, err
 }
 
+// Reclaimable returns the holes in which Reclaim may find something, since their segments have files. It does not touch the disk.
+func (l *Ledger) Reclaimable() (holes []Span) {
+	a := l.archive
+	for _, segment := range slices.Backward(a.catalog.untidySegments()) {
+		holes = append(holes, a.holes.within(a.segment(segment))...)
+	}
+	return holes
+}
+
 // Reclaim closes the holes within a span for which the node's own folder has the entries after all: in a pack that
 // was put back or copied in, in one whose index is damaged, or in a file that is no pack. It takes only what it can
 // check against the tree, so the holes to the right should come first. It returns how many bytes it has read.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/state/rowcache"
+	"tidewater.example/tidewater/internal/daemon"
 	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -59,9 +60,12 @@ func (c Config) path(names ...string) string {
 }
 
 // storeIn returns the settings of a store in a folder. Filters may take most of the memory, since a byte of
-// filter saves far more reads than a byte of rows.
+// filter saves far more reads than a byte of rows. Its tables may take half of the descriptors that a node keeps for itself.
 func (c Config) storeIn(dir string) rowstore.Config {
-	return rowstore.Config{FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 8 * 7}
+	return rowstore.Config{
+		FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 8 * 7,
+		OpenTables: min(rowstore.DefaultOpenTables, daemon.FileLimit()/8),
+	}
 }
 
 // LeastRowBytes returns what rows keep of a cache of this size, however large the filters grow.

@@ -43,7 +43,7 @@ func StoredSize(config Config) (uint64, error) {
 func OpenSalvage(config Config, history History, end uint64) (*Salvage, error) {
 	c := config.withDefaults()
 	settings := c.storeIn(c.path(storeFolder))
-	settings.ReadOnly = true
+	settings.ReadOnly, settings.OpenTables = true, settings.OpenTables/8+1 // It is open beside the node's own store.
 	store, err := openDiskStore(c, settings)
 	if err != nil {
 		return nil, err

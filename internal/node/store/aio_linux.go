@@ -125,7 +125,7 @@ func (q *queue) submit() {
 			r, index := &j.requests[j.next], q.spare[len(q.spare)-1]
 			q.kernelReads[index], q.spare = kernelRead{j, r}, q.spare[:len(q.spare)-1]
 			q.controls[count] = control{
-				request: index, fd: uint32(r.table.native.direct), offset: int64(r.page) * pageBytes,
+				request: index, fd: uint32(r.file.native.direct), offset: int64(r.page) * pageBytes,
 				address: uint64(uintptr(unsafe.Pointer(&r.into[0]))), length: uint64(len(r.into)),
 			}
 		}

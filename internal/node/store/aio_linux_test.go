@@ -21,8 +21,8 @@ func TestEachCallerGetsItsOwnPages(t *testing.T) {
 	must(t, os.WriteFile(path, content, 0o600))
 	file, err := vfs.Default.Open(path)
 	must(t, err)
-	sound, refused := &table{tableFile: newTableFile(path, file)}, &table{tableFile: tableFile{native: nativeFile{-1, -1}}}
-	defer sound.tableFile.close()
+	sound, refused := &tableFile{file: file, native: openNative(path, file.Fd())}, &tableFile{native: nativeFile{-1, -1}}
+	defer sound.close()
 	if theQueue() == nil || sound.native.readDirect(aligned(pageBytes), 0) != nil {
 		t.Skip("this system has no direct, asynchronous reads")
 	}
@@ -33,13 +33,13 @@ func TestEachCallerGetsItsOwnPages(t *testing.T) {
 			for range 10 {
 				requests := make([]request, 1+random.IntN(1<<random.IntN(10)))
 				for i := range requests {
-					if requests[i] = (request{table: sound, page: random.IntN(pages + 5), into: aligned(pageBytes)}); random.IntN(20) == 0 {
-						requests[i].table = refused
+					if requests[i] = (request{file: sound, page: random.IntN(pages + 5), into: aligned(pageBytes)}); random.IntN(20) == 0 {
+						requests[i].file = refused
 					}
 				}
 				readAsynchronously(requests)
 				for _, r := range requests {
-					if r.done != (r.table == sound && r.page < pages) || r.done && !bytes.Equal(r.into, content[r.page*pageBytes:][:pageBytes]) {
+					if r.done != (r.file == sound && r.page < pages) || r.done && !bytes.Equal(r.into, content[r.page*pageBytes:][:pageBytes]) {
 						t.Errorf("the read of page %d is done: %v, and begins with %d", r.page, r.done, r.into[0])
 					}
 				}

@@ -39,6 +39,9 @@ var (
 // DefaultFilterBytes holds the filters of about 800 million rows.
 const DefaultFilterBytes = 1 << 30
 
+// DefaultOpenTables is enough for all live rows at the peak, and for all rows of the first years.
+const DefaultOpenTables = 1024
+
 // Config says where a store is, and what it may assume about its rows.
 type Config struct {
 	// FS sees every write, and every read of a file whose descriptor it hides. Nil means the operating system's.
@@ -53,6 +56,9 @@ type Config struct {
 	// FilterBytes bounds the memory of filters, apart from some 150 MB of recent changes. Past it the oldest rows lose
 	// theirs, and a new key costs a read. 0 means DefaultFilterBytes.
 	FilterBytes int64
+	// OpenTables bounds the tables whose files are open, apart from one for each reader. Each takes two descriptors on Linux.
+	// 0 means DefaultOpenTables.
+	OpenTables int
 	// ReadOnly opens only the manifest's tables, and merges and removes nothing. The store must exist, and get no Write.
 	ReadOnly bool
 	// OnFailure, unless nil, is told once if writing to disk or merging fails. It must not call the store.
@@ -91,6 +97,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.FilterBytes <= 0 {
 		c.FilterBytes = DefaultFilterBytes
+	}
+	if c.OpenTables <= 0 {
+		c.OpenTables = DefaultOpenTables
 	}
 	if c.tuning == nil {
 		c.tuning = &defaultTuning

@@ -30,6 +30,7 @@ type folder struct {
 	Config
 	secret  secret
 	lock    io.Closer
+	files   openFiles
 	written atomic.Uint64 // bytes
 }
 
@@ -37,6 +38,7 @@ type folder struct {
 // could sync them: otherwise a loss of power could bring back a manifest whose tables had since been removed.
 func openFolder(config Config) (f *folder, names []string, err error) {
 	f = &folder{Config: config.withDefaults()}
+	f.files.fs, f.files.limit = f.FS, f.OpenTables
 	if err := disk.MakeDir(f.FS, f.Dir); err != nil {
 		return nil, nil, err
 	}

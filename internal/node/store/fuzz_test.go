@@ -37,7 +37,9 @@ func FuzzBlock(f *testing.F) {
 		}
 		block := padded(append(make([]byte, blockHead), list...), pageBytes)
 		sealBlock(block, len(list), 0)
-		c := cursor{tables: []*table{{tableInfo: tableInfo{pages: len(block) / pageBytes}, tableFile: newTableFile("", hidden{vfs.NewMemFile(block)})}}}
+		only := &table{tableInfo: tableInfo{pages: len(block) / pageBytes}, files: new(openFiles)}
+		only.files.add(&tableFile{table: only, file: hidden{vfs.NewMemFile(block)}})
+		c := cursor{tables: []*table{only}}
 		defer c.close()
 		for c.next() {
 			if len(c.row.key) == 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -209,7 +210,7 @@ func (l *loader) read() error {
 	return nil
 }
 
-// plan makes requests for the first few look-ups: as many as fit in lookupsAtOnce pages, and at least one.
+// plan makes requests for the first few look-ups: as many as fit in lookupsAtOnce pages and can have their files open, and at least one.
 func (l *loader) plan(lookups []lookup) error {
 	l.requests = l.requests[:0]
 	used := 0
@@ -222,16 +223,27 @@ func (l *loader) plan(lookups []lookup) error {
 		if used > 0 && used+size > lookupsAtOnce*pageBytes {
 			break
 		}
+		file, err := k.table.open(used > 0)
+		if errors.Is(err, errAllInUse) {
+			break
+		} else if err != nil {
+			return err
+		}
 		if used+size > len(l.pages) { // The earlier requests keep the old memory.
 			l.pages = aligned(max(used+size, min(2*(used+size), lookupsAtOnce*pageBytes)))
 		}
-		l.requests, used = append(l.requests, request{table: k.table, page: page, into: l.pages[used:][:size]}), used+size
+		l.requests, used = append(l.requests, request{file: file, page: page, into: l.pages[used:][:size]}), used+size
 	}
 	return nil
 }
 
 func (l *loader) readSome(lookups []lookup) error {
-	defer func() { clear(l.requests) }()
+	defer func() {
+		for _, r := range l.requests {
+			r.file.release()
+		}
+		clear(l.requests)
+	}()
 	if err := l.plan(lookups); err != nil {
 		return err
 	}
@@ -242,10 +254,10 @@ func (l *loader) readSome(lookups []lookup) error {
 	}
 	for i, k := range lookups[:len(l.requests)] {
 		r := &l.requests[i]
-		list, intact := unsealBlock(r.into, r.table.place(r.page))
+		list, intact := unsealBlock(r.into, k.table.place(r.page))
 		switch count, last, equal := seek(list, l.keys[k.index]); {
 		case !intact || count < 0:
-			return r.table.damage(r.page)
+			return k.table.damage(r.page)
 		case equal:
 			l.found(k.index, row{value: list[last.value:last.end()], deleted: last.deleted()}.answer())
 		default:

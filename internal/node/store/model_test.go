@@ -24,7 +24,7 @@ func tiny() *tuning {
 
 func testConfig(fs vfs.FS) Config {
 	return Config{
-		FS: fs, Dir: "rows", IndexPrefix: 'x', FilterBytes: 1500, tuning: tiny(),
+		FS: fs, Dir: "rows", IndexPrefix: 'x', FilterBytes: 1500, OpenTables: 5, tuning: tiny(),
 		IsFinal: func(key, value []byte) bool { return key[0] == 'r' || len(value)%3 == 0 },
 	}
 }
@@ -218,6 +218,12 @@ func history(t *testing.T, config Config, seed uint64, writes uint64) (resumed m
 				delete(pins, oldest)
 			}
 		case 1:
+			if config.OpenTables > 0 { // The next store may remove files that these would have to open again.
+				for _, v := range views {
+					v.Close()
+				}
+				views = nil
+			}
 			must(t, s.Close())
 			s = open(t, config)
 			if got := s.Progress(); got.Size != size || !bytes.Equal(got.Record, progressAt(size).Record) {
@@ -271,7 +277,7 @@ func TestAStoreAgreesWithAMap(t *testing.T) {
 	resumed := map[int]bool{}
 	for seed := range uint64(12) {
 		config := testConfig(vfs.NewMem())
-		if seed%4 == 3 { // many changes in memory
+		if config.OpenTables = 0; seed%4 == 3 { // many changes in memory
 			config.tuning.flushEntries = 40
 		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -294,6 +300,7 @@ func TestAStoreOnARealDiskAgreesWithAMap(t *testing.T) {
 			t.Parallel()
 			config := testConfig(nil)
 			config.Dir, config.tuning.byHand, config.tuning.cachedBytes, config.tuning.flushEntries = t.TempDir(), false, cachedBytes, 4
+			config.OpenTables = 0
 			history(t, config, 1, 150)
 		})
 	}

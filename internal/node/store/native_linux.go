@@ -63,8 +63,8 @@ func readNatively(requests []request, direct bool) {
 	}
 	// A page that is not cached is not waited for, but the system starts to read it.
 	for i := range requests {
-		if r := &requests[i]; r.table.native.cached >= 0 {
-			n, err := unix.Preadv2(r.table.native.cached, [][]byte{r.into}, int64(r.page)*pageBytes, unix.RWF_NOWAIT)
+		if r := &requests[i]; r.file.native.cached >= 0 {
+			n, err := unix.Preadv2(r.file.native.cached, [][]byte{r.into}, int64(r.page)*pageBytes, unix.RWF_NOWAIT)
 			r.done = err == nil && n == len(r.into)
 		}
 	}

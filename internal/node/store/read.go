@@ -22,10 +22,10 @@ var chunks = sync.Pool{New: func() any { return (*[chunkBytes]byte)(aligned(chun
 
 // request is the read of one block.
 type request struct {
-	table *table
-	page  int
-	into  []byte // aligned
-	done  bool
+	file *tableFile
+	page int
+	into []byte // aligned
+	done bool
 }
 
 // The portable way to read side by side is goroutines, each of which costs about as much as a few reads from memory.
@@ -51,7 +51,7 @@ func readAll(requests []request, direct bool) (waited bool, err error) {
 	read := func() error {
 		for i := next.Add(1); i <= int64(len(requests)); i = next.Add(1) {
 			if r := &requests[i-1]; !r.done {
-				if err := r.table.readPages(r.into, r.page, direct); err != nil {
+				if err := r.file.readPages(r.into, r.page, direct); err != nil {
 					return err
 				}
 			}

@@ -2,34 +2,38 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
 // Scrub reads and checks the manifest and its tables once, at so many bytes a second, or at full speed for 0. Tables
-// that are merged away meanwhile are left out, and so are those that only a pin keeps.
+// that are merged away meanwhile are left out, and so are those that only a pin keeps. A pass over a large store takes days, so
+// it begins at a random table: a node that restarts more often than that covers every table too.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	v, err := s.hold()
 	if err != nil {
 		return err
 	}
-	runs := v.runs
+	var tables []*table
+	for _, r := range v.runs {
+		tables = append(tables, r.tables...)
+	}
 	v.release()
 	if err := s.scrubManifest(); err != nil {
 		return err
 	}
 	p := &pace{ctx: ctx, bytesPerSecond: bytesPerSecond}
-	for _, r := range runs {
-		for _, t := range r.tables {
-			if !t.hold() {
-				continue
-			}
-			err := s.scrubTable(t, p)
-			if t.release(&s.remover); err != nil {
-				return err
-			}
+	first := rand.IntN(max(len(tables), 1))
+	for _, t := range slices.Concat(tables[first:], tables[:first]) {
+		if !addUser(&t.users) {
+			continue
+		}
+		err := s.scrubTable(t, p)
+		if t.release(&s.remover); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -56,11 +60,13 @@ func (s *Store) scrubManifest() error {
 }
 
 func (s *Store) scrubTable(t *table, p *pace) error {
-	if err := disk.StillAt(s.FS, t.path, t.file); err != nil {
-		if errors.Is(s.err(), ErrClosed) {
-			return ErrClosed // the folder is no longer this store's
-		}
-		return readFailure(t.path, err)
+	f, err := t.open(false)
+	if err != nil {
+		return err
+	}
+	defer f.release()
+	if err := disk.StillAt(s.FS, t.path, f.file); err != nil {
+		return t.readFailure(err)
 	}
 	c := cursor{tables: []*table{t}, ahead: chunkBytes, direct: true}
 	defer c.close()
@@ -74,6 +80,6 @@ func (s *Store) scrubTable(t *table, p *pace) error {
 			return err
 		}
 	}
-	_, _, err := t.readSummary(aligned(roundUp(t.summaryBytes(), pageBytes)), t.filterBytes > 0)
+	_, _, err = t.readSummary(aligned(roundUp(t.summaryBytes(), pageBytes)), t.filterBytes > 0)
 	return err
 }

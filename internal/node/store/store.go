@@ -173,13 +173,14 @@ func (s *Store) commit(e edit) error {
 	return nil
 }
 
-// Close flushes, unless the store has failed. Open views stay valid.
+// Close flushes, unless the store has failed. Open views stay valid while their files are there, and then return ErrClosed.
 func (s *Store) Close() error {
 	err := s.Flush()
 	if errors.Is(err, ErrClosed) {
 		return err
 	}
 	_ = s.fail(ErrClosed)
+	s.files.closed.Store(true)
 	s.background.Wait()
 	s.pinning.Lock()
 	defer s.pinning.Unlock()

@@ -5,29 +5,28 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// table is an open file that never changes. Its summary, the separators and the filter, stays in memory.
+// table is a file that never changes. Its summary, the separators and the filter, stays in memory.
 type table struct {
 	filter     filter
 	separators separators
 	tableInfo
-	tableFile
+	path    string
+	files   *openFiles
+	file    atomic.Pointer[tableFile] // nil while it is not open
 	summary []byte
-	users   atomic.Int32 // the versions that list it, and a scrub
+	users   atomic.Int32 // the runs that list it, and a scrub
 }
 
 // openTable reads a table's summary, with or without the filter.
 func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, error) {
-	path := f.path(tableName(info.id))
-	file, err := f.FS.Open(path, vfs.RandomReadsOption)
+	t := &table{tableInfo: info, path: f.path(tableName(info.id)), files: &f.files}
+	file, err := t.open(false) // A missing table is not one whose summary is damaged.
 	if err != nil {
-		return nil, readFailure(path, err)
+		return nil, err
 	}
-	t := &table{tableInfo: info, tableFile: newTableFile(path, file)}
 	size := info.separatorBytes
 	if filtered = filtered && info.filterBytes > 0; filtered {
 		size = info.summaryBytes()
@@ -39,7 +38,7 @@ func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, err
 			t.separators, err = t.rebuildSeparators()
 		}
 	}
-	if err != nil {
+	if file.release(); err != nil {
 		t.close()
 		return nil, err
 	}
@@ -65,10 +64,10 @@ func (t *table) readSummary(into []byte, filtered bool) (separators separators, 
 	return separators, filter, err
 }
 
-// hold adds a user, unless the table has lost its last one.
-func (t *table) hold() bool {
-	for n := t.users.Load(); n > 0; n = t.users.Load() {
-		if t.users.CompareAndSwap(n, n+1) {
+// addUser adds one, unless the last one has gone.
+func addUser(users *atomic.Int32) bool {
+	for n := users.Load(); n > 0; n = users.Load() {
+		if users.CompareAndSwap(n, n+1) {
 			return true
 		}
 	}
@@ -82,7 +81,7 @@ func (t *table) release(r *remover) {
 }
 
 func (t *table) close() {
-	t.tableFile.close()
+	t.files.close(t)
 	free(t.summary)
 }
 
@@ -101,36 +100,19 @@ func (t *table) find(key []byte) (page, pages int, err error) {
 	return page, pages, nil
 }
 
-// tableFile reads a table through the injected file system or, where that shows it, from the descriptor.
-type tableFile struct {
-	path   string
-	file   vfs.File
-	native nativeFile
-}
-
-func newTableFile(path string, file vfs.File) tableFile {
-	return tableFile{path, file, openNative(path, file.Fd())}
-}
-
-func (f *tableFile) close() {
-	_ = f.file.Close() // it was only read
-	f.native.close()
-}
-
-// readPages fills aligned memory. A direct read passes the page cache by, where that is possible.
-func (f *tableFile) readPages(into []byte, page int, direct bool) error {
-	err := errors.ErrUnsupported
-	if direct {
-		err = f.native.readDirect(into, int64(page)*pageBytes)
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		var n int
-		if n, err = f.file.ReadAt(into, int64(page)*pageBytes); n == len(into) {
-			err = nil
-		}
-	}
+func (t *table) readPages(into []byte, page int, direct bool) error {
+	f, err := t.open(false)
 	if err != nil {
-		return readFailure(f.path, err)
+		return err
 	}
-	return nil
+	defer f.release()
+	return f.readPages(into, page, direct)
+}
+
+// uncache is for a table that has just been synced.
+func (t *table) uncache() {
+	if f, err := t.open(false); err == nil {
+		f.native.uncache()
+		f.release()
+	}
 }

@@ -184,7 +184,7 @@ func (s *Store) finish(w *writer, uncache bool) (tables []*table, err error) {
 		var t *table
 		if t, err = s.openTable(w.tables[i], w.tier, true); err == nil {
 			if tables = append(tables, t); uncache {
-				t.native.uncache()
+				t.uncache()
 			}
 		}
 	}
