@@ -49,7 +49,7 @@ func lacking(t testing.TB, entries uint64, options ledger.Options) *Node {
 	must(t, err)
 	t.Cleanup(func() { must(t, l.Close()) })
 	source, _ := newSource(t, 1)
-	source.Node.Ledger = l
+	source.Ledger = l
 	return &Node{Ledger: l, Log: source.Log, Lineage: source.Lineage, Peers: newNetwork(t, source, map[string]quirks{"a": {}, "b": {}})}
 }
 

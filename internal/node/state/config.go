@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/state/rowcache"
 	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/node/state/rowcache"
 	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
