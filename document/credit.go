@@ -48,7 +48,7 @@ var (
 	amountField    = regexp.MustCompile(`^(?:CURRENCY ?: ?)?([A-Z]{3})(?:[^#\d]*AMOUNT ?:)? ?#?([\d.,]{1,30})(?:$| ?#)`)
 	toleranceField = regexp.MustCompile(`^(?:TOLERANCE 1 ?: ?)?(\d\d?)\s?(?:/|TOLERANCE 2 ?:) ?\d\d?$`)
 	// Under UCP 600, article 30, "about" and "approximately" allow 10%.
-	toleranceWords = regexp.MustCompile(`TOLERANCE|\bABOUT\b|\bAPPROX|MORE OR LESS|\+ ?/ ?-|PLUS (OR |/ ?)?MINUS`)
+	toleranceWords = regexp.MustCompile(`TOLERANCE|\bABOUT\b|\bAPPROX|\bCIRCA\b|\bMOL[A-Z]O\b|±|\+ ?(/|OR)? ?-|- ?/ ?\+|(MORE|PLUS)(\W|AND|OR)+(LESS|MINUS)\b|(LESS|MINUS)(\W|AND|OR)+(MORE|PLUS)\b`)
 )
 
 // readCredit returns nil unless a file is an MT700 or an MT707.
@@ -92,7 +92,7 @@ func checkOneCredit(m *swiftMessage, issues, amends bool) error {
 	if m.cutOff {
 		return errors.New(`it is cut off before its closing "-}", or is longer than 1 MiB`)
 	}
-	return nil
+	return m.checkNoStray("23S", "26E", "31D", "31E", "32B", "33B", "34B", "39A", "39B", "39C", "45A", "45B", "47A", "47B", "79")
 }
 
 func (c *CreditMessage) readNumbers(m *swiftMessage) error {
@@ -141,7 +141,7 @@ func (c *CreditMessage) readAmounts(m *swiftMessage) error {
 
 // amountForms are SWIFT's own, which has a decimal comma, and those others that can be read in only one way.
 var amountForms = []*regexp.Regexp{
-	regexp.MustCompile(`^(\d+)(?:[,.](\d{0,2}))?$`),
+	regexp.MustCompile(`^(\d+)[,.](\d{0,2})$`),
 	regexp.MustCompile(`^(\d{1,3}(?:,\d{3})+)\.(\d{0,3})$`),
 	regexp.MustCompile(`^(\d{1,3}(?:\.\d{3})+),(\d{0,3})$`),
 }
@@ -160,6 +160,9 @@ func (c *CreditMessage) readAmount(m *swiftMessage, tag string, amount *string) 
 	}
 	if c.Currency = cmp.Or(c.Currency, groups[0]); c.Currency != groups[0] {
 		return fmt.Errorf("it has amounts in both %s and %s", c.Currency, groups[0])
+	}
+	if m.endsIn(groups[1]) {
+		return fmt.Errorf("it stops in the amount of field %s, so it may be cut off: if %s is right, end that line", tag, groups[1])
 	}
 	forms := amountForms
 	if inThousandths[c.Currency] {

@@ -71,6 +71,8 @@ func savedForms() map[string]string {
 		"Latin-1":           edited(mt700, "SAO", "S\xc3O"),
 		"spaces":            edited(mt700, "\n", " \t\n\n  ", ":20:", ":20:\u00a0", "USD", "USD "),
 		"lower case":        strings.ToLower(mt700),
+		"zero-width spaces": edited(mt700, ":39A", "\u200b:39A", "32B", "32\u200dB"),
+		"fields in words":   edited(mt700, ":46A:", ":46A:SEE FIELD :47A: AND FIELD 39C: NONE\nSIZE 34B: 200 PCS\n"),
 		"its text alone":    textAlone(mt700),
 		"quoted in a reply": "> " + edited(mt700, "\n", "\n> "),
 		"in a mail":         "Subject: our credit\n\nDear all,\n" + mt700 + "Regards\n",
@@ -138,6 +140,39 @@ func TestAnMT700ThatIsNotPlainNamesItsFault(t *testing.T) {
 	} {
 		if c := creditIn(text); c == nil || c.Fault == nil || !strings.Contains(c.Fault.Error(), cause) {
 			t.Errorf("%.600q gives %+v, not %q", text, c, cause)
+		}
+	}
+}
+
+func TestADamagedLineLosesNoTerm(t *testing.T) {
+	amendment := edited(mt707, ":32B:", ":39A:10/10\n:47B:/ADD/ABOUT\n:23S:CANCEL\n:33B:")
+	for text, tags := range map[string]string{amendment: "26E 31D 39A 47B 23S 33B", textAlone(amendment): "31D 39A 33B", mt700: "31D 32B 39A"} {
+		for tag := range strings.FieldsSeq(tags) {
+			for _, damaged := range []string{"\n\":#:", " :#:", ":#:", "\n#:", "\n:# ", "\n: # :", "\n12,:#:", "\n* :#:"} {
+				if c := creditIn(edited(text, "\n:"+tag+":", edited(damaged, "#", tag))); c == nil || c.Fault == nil || !strings.Contains(c.Fault.Error(), "field "+tag) {
+					t.Errorf("field %s as %q gives %+v", tag, damaged, c)
+				}
+			}
+		}
+	}
+	if c := creditIn(edited(printout, "\n   39A:", " 39A:")); c.Fault == nil {
+		t.Errorf("a printout's joined lines give %+v", c)
+	}
+}
+
+func TestACutAmountIsNotRead(t *testing.T) {
+	before, _, _ := strings.Cut(textAlone(mt707), "14823,00")
+	for _, amount := range []string{"148", "148\n", "148\n23,55\n", "14823,5", "14,82", "14.82"} {
+		if c := creditIn(before + amount); c.Fault == nil || !strings.Contains(c.Fault.Error(), "field 32B") {
+			t.Errorf("%q gives %+v", amount, c)
+		}
+	}
+}
+
+func TestAToleranceInWordsIsNoticed(t *testing.T) {
+	for _, words := range []string{"5 PCT MORE/LESS", "MORE AND/OR\nLESS", "MORE OR LESS", "LESS OR MORE", "PLUS/MINUS 5", "PLUS MINUS", "+/-5", "+-5", "-/+5", "±5%", "5 PCT MOLOO"} {
+		if c := creditIn(edited(mt700, ":39A:05/05", ":47A:"+words)); !c.hasToleranceInWords() {
+			t.Errorf("%q gives %+v", words, c)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -33,12 +34,14 @@ var (
 type swiftMessage struct {
 	types   []string               // such as "700", from its headers
 	fields  map[string][]*[]string // by tag: the lines of each such field
+	lines   []string
 	printed bool
+	unended bool // its last line has no end, and so may be cut short
 	cutOff  bool // a block of fields is opened, and not closed
 }
 
 func readSwift(content []byte) *swiftMessage {
-	text := strings.ToUpper(string(entry.FileText(content[:min(len(content), maxMessage)])))
+	text := strings.Map(visibleUpper, string(entry.FileText(content[:min(len(content), maxMessage)])))
 	if !strings.Contains(text, "{2:") && !strings.Contains(text, "20:") && !strings.Contains(text, "20 :") {
 		return new(swiftMessage)
 	}
@@ -49,6 +52,7 @@ func readSwift(content []byte) *swiftMessage {
 		}
 	}
 	m := &swiftMessage{fields: map[string][]*[]string{}, printed: slices.ContainsFunc(lines, printedForm.MatchString), cutOff: len(content) > maxMessage}
+	m.lines, m.unended = lines, !strings.ContainsAny(text[len(text)-1:], "\r\n")
 	tagged, open := sentTag, false
 	if m.printed {
 		tagged = printedTag
@@ -80,11 +84,40 @@ func readSwift(content []byte) *swiftMessage {
 	return m
 }
 
+// visibleUpper drops the characters that only format a text, such as a web page's zero-width space.
+func visibleUpper(r rune) rune {
+	if r > unicode.MaxASCII && unicode.Is(unicode.Cf, r) {
+		return -1
+	}
+	return unicode.ToUpper(r)
+}
+
 // isBlank covers the control characters that frame a message in a batch file, and the no-break space of a mail.
 func isBlank(r rune) bool { return r <= ' ' || r == '\u00a0' }
 
 func (m *swiftMessage) has(tags ...string) bool {
 	return slices.ContainsFunc(tags, func(tag string) bool { return m.fields[tag] != nil })
+}
+
+// strayTag finds a tag wherever it stands: between colons, after a colon that begins its line, or before a colon and what looks like
+// a value or a caption. Its first group is the word by which a narrative refers to a field.
+var strayTag = regexp.MustCompile(`(FIELDS? ?|TAG ?)?(?:: ?(\d\d[A-Z]?) ?:|^\W*: ?(\d\d[A-Z])|\bF?(\d\d[A-Z]) ?: ?(?:[A-Z]{3}|\d{6}|\d{0,2}/|\d{1,3}$))`)
+
+// checkNoStray requires that none of some fields is missing only because its line is damaged.
+func (m *swiftMessage) checkNoStray(tags ...string) error {
+	for _, line := range m.lines {
+		for _, groups := range strayTag.FindAllStringSubmatch(line, -1) {
+			if tag := groups[2] + groups[3] + groups[4]; groups[1] == "" && slices.Contains(tags, tag) && !m.has(tag) {
+				return fmt.Errorf("its field %s does not begin a line as the other fields do: %.80q", tag, line)
+			}
+		}
+	}
+	return nil
+}
+
+// endsIn reports whether the text stops, with no line end, in some characters.
+func (m *swiftMessage) endsIn(text string) bool {
+	return m.unended && strings.HasSuffix(m.lines[len(m.lines)-1], text)
 }
 
 // value matches the one field that has a tag, and returns the groups of the pattern. They are nil if there is no such field.
