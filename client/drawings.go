@@ -159,7 +159,8 @@ func (c *Client) SettleDrawing(ctx context.Context, credit, drawing string, opti
 }
 
 // Reimburse records that this bank, the issuer or the confirmer, repays the bank that honoured a drawing, and makes it the holder
-// of the bills that are still locked. Write it before you pay: it is refused if they have been kept, unless it is WithoutBills.
+// of the bills that are still locked. Write it before you pay: it is refused if they have been kept, unless it is WithoutBills,
+// and if the other of the two has reimbursed, unless it is the issuer's and ToConfirmer.
 func (c *Client) Reimburse(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpReimburse, credit, drawing, nil, options)
 }

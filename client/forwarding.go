@@ -12,6 +12,9 @@ import (
 // WithoutBills reimburses a drawing whose bills another bank has kept. Without it, such a reimbursement is refused.
 func WithoutBills() Option { return func(a *Action) { a.WithoutBills = true } }
 
+// ToConfirmer says that the issuer repays the confirmer, which has reimbursed first. Without it, such a reimbursement is refused.
+func ToConfirmer() Option { return func(a *Action) { a.ToConfirmer = true } }
+
 // Keep unlocks the bills of a drawing that this bank has paid for, once the issuer has disputed it, or has not reimbursed it within trade.KeepTime.
 func (c *Client) Keep(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpKeep, credit, drawing, nil, options)

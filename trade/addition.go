@@ -71,7 +71,7 @@ func (e *Event) Feature() governance.Feature {
 		return governance.Sealing
 	case f&mayAddOutcome != 0 && e.Outcome != 0:
 		return governance.StatedOutcomes
-	case f&mayAddPayees != 0 && len(e.Payees) > 0, f&mayAddBills != 0 && (len(e.Bills) > 0 || e.WithoutBills):
+	case f&mayAddPayees != 0 && len(e.Payees) > 0, f&mayAddBills != 0 && (len(e.Bills) > 0 || e.WithoutBills || e.ToConfirmer):
 		return governance.Reimbursement
 	case e.Claim.State == Replaced:
 		return governance.Replacement

@@ -59,7 +59,7 @@ func (p *port) drawEvent() (who string, e trade.Event) {
 		return p.drawOfDrawing(&b)
 	}
 	who, e = b.Holder.Member, trade.Event{Document: b.ID, Version: b.Version, Holder: party(anyOf(p, portParties...)), ForAmendment: p.IntN(8) > 0, Surrenderer: b.Holder.Member}
-	e.Endorsee = anyOf(p, nobody, nobody, e.Holder)
+	e.Endorsee = anyOf(p, nobody, nobody, nobody, e.Holder, e.Holder, party(anyOf(p, portParties...)))
 	if e.Op = anyOf(p, trade.OpTransfer, trade.OpTransfer, trade.OpEndorse, trade.OpPledge, trade.OpRelease, trade.OpSurrender, trade.OpReturn); b.State != trade.Active || p.IntN(20) == 0 {
 		who, e.Op = "shipper1", anyOf(p, trade.OpAcceptSurrender, trade.OpRejectSurrender, trade.OpIssueBill, trade.OpReplace, trade.OpReplace)
 	}
@@ -94,6 +94,7 @@ func (p *port) drawOfDrawing(b *trade.Bill) (who string, e trade.Event) {
 	if p.drawing(e.Document, e.Drawing).KeptBy != "" {
 		e.Op = trade.OpReimburse
 	}
+	e.ToConfirmer = p.IntN(4) == 0
 	if p.IntN(8) > 0 {
 		e.Payees = slices.Repeat([]string{p.credit(e.Document).Beneficiary.Customer}, len(e.Bills))
 	}
@@ -165,12 +166,13 @@ func (p *port) judgeBill(who string, e trade.Event, was, is trade.Bill) {
 		p.paidTo[is.ID] = append(p.paidTo[is.ID], beneficiary)
 	case trade.OpKeep:
 		d := p.drawing(e.Document, e.Drawing)
-		mayKeep := slices.Contains(d.DisputedBy, trade.Issuer(d.Credit)) || p.time > d.KeepAfter || p.roster.Actor(d.Payer) == p.roster.Actor(trade.Issuer(d.Credit))
+		mayKeep := slices.Contains(d.DisputedBy, trade.Issuer(d.Credit)) || p.time > d.KeepAfter || p.roster.Actor(who) == p.roster.Actor(trade.Issuer(d.Credit))
 		p.law(mayKeep && was.Holder.Member == who && is.Holder == was.Holder && is.Credit == "", "a bill is kept from the issuer", e)
 	case trade.OpReturn:
 		restores := last.State == trade.Active && last.Holder.Member != who && is.Holder == last.Holder && is.Endorsee == last.Endorsee && is.Named == last.Named
 		voids := last.State != trade.Active && is.State == trade.Void && len(p.paidTo[is.ID]) == 0
 		p.law(was.Holder.Member == who && last.Credit == "" && (restores || voids), "a return does more than undo a gift", e)
+		p.law(was.Endorsee.IsZero() || was.Endorsee.Member == who || is.Endorsee == was.Endorsee, "a return ends another member's title", e)
 	}
 	p.before[is.ID] = was.Claim()
 }
@@ -178,6 +180,9 @@ func (p *port) judgeBill(who string, e trade.Event, was, is trade.Bill) {
 func (p *port) judgeDrawings(who string, e trade.Event) {
 	locks := map[string]string{}
 	for _, d := range p.drawings() {
+		if e.Op == trade.OpReimburse && e.Drawing == d.Number && d.Payer != trade.Issuer(d.Credit) {
+			p.law(e.ToConfirmer == (len(d.ReimbursedBy) > 1), "the bank that honoured is repaid twice, or the confirmer for nothing", e)
+		}
 		for _, named := range d.Bills {
 			b := p.bill(named.ID)
 			if d.Live() || d.HeldBy != "" {
@@ -207,7 +212,7 @@ func TestNoCargoIsPaidForTwiceOrLostToItsBank(t *testing.T) {
 			p.step()
 		}
 	}
-	for _, want := range []string{"bill.replace", "bill.return", "credit.keep", "credit.reimburse", "refused already-paid", "refused bills-kept", "refused not-returnable", "not now not-disputed"} {
+	for _, want := range []string{"bill.replace", "bill.return", "credit.keep", "credit.reimburse", "refused already-paid", "refused bills-kept", "refused owes-confirmer", "refused not-returnable", "not now not-disputed"} {
 		if reached[want] == 0 {
 			t.Errorf("no sequence reached %q: %v", want, reached)
 		}

@@ -101,7 +101,8 @@ func (e *Event) words(name string) (_ string, known bool) {
 	case "share":
 		return e.Share.String(), true
 	case "bills":
-		return describeBills(e.Bills) + either(e.WithoutBills, ", without its bills, which have been kept", ""), true
+		return describeBills(e.Bills) + either(e.WithoutBills, ", without its bills, which have been kept", "") +
+			either(e.ToConfirmer, ", by repaying the confirmer and not the bank that honoured", ""), true
 	case "filed":
 		return describeFiled(e.Filed), true
 	case "record":

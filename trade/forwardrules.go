@@ -15,6 +15,9 @@ import (
 // KeepTime is how long after an honour the issuer may stay silent, before the bank that holds the bills may keep them.
 const KeepTime = 14 * 24 * time.Hour
 
+// toConfirmerMark is all that a payload has of Event.ToConfirmer. It follows the addition.
+const toConfirmerMark = 6
+
 // forwards tells whether an honour by a bank leaves its bills locked.
 func (e *Event) forwards(bank string) bool { return len(e.Payees) > 0 && bank != Issuer(e.Document) }
 
@@ -35,7 +38,7 @@ func (s *step) checkPayees(c *Credit) error {
 func (s *step) reimburse(c *Credit, d *Drawing) error {
 	denial := s.checkAnswersHonour(c, d)
 	if d.Payer != "" {
-		denial = worse(denial, s.checkReimbursedBills(d))
+		denial = worse(worse(s.checkRepaid(c, d), denial), s.checkReimbursedBills(d))
 	}
 	if denial != nil {
 		return denial
@@ -44,6 +47,24 @@ func (s *step) reimburse(c *Credit, d *Drawing) error {
 		d.HeldBy = either(s.Member == Issuer(c.ID), "", s.Member)
 	}
 	return s.changeLockedBills(c, d)
+}
+
+// owesConfirmer tells whether the write is the issuer's, and the confirmer has repaid the bank that honoured in its place.
+func (s *step) owesConfirmer(c *Credit, d *Drawing) bool {
+	return s.has(governance.Reimbursement) && s.Member == Issuer(c.ID) && s.Member != d.Payer && slices.Contains(d.ReimbursedBy, c.Confirmer())
+}
+
+// checkRepaid requires that a reimbursement is of the bank that is still owed, so that none is repaid twice.
+func (s *step) checkRepaid(c *Credit, d *Drawing) error {
+	switch owes := s.owesConfirmer(c, d); {
+	case s.has(governance.Reimbursement) && slices.Contains(d.ReimbursedBy, Issuer(c.ID)):
+		return d.refuse(RuleWrongState, "the issuer has reimbursed, so nothing more is owed")
+	case owes && !s.event.ToConfirmer:
+		return d.refuse(RuleOwesConfirmer, fmt.Sprintf("%s has repaid %s, so the issuer now owes %[1]s, and its reimbursement must say that it is to the confirmer", c.Confirmer(), d.Payer))
+	case !owes && s.event.ToConfirmer:
+		return rules.NotNow(RuleWrongState, "the issuer repays the confirmer only once that has reimbursed the bank that honoured: %s", d.Summary())
+	}
+	return nil
 }
 
 // checkReimbursedBills requires that a reimbursement says what it gets: the bills that are still locked, or none since they have been kept.
@@ -91,7 +112,7 @@ func (s *step) keep(c *Credit, d *Drawing) error {
 	}
 	denial := s.checkForwardedBills(d)
 	// The issuer cannot answer a bank with which a succession has made it one.
-	if !slices.Contains(d.DisputedBy, issuer) && !s.oneParty(issuer, d.Payer) && !s.sketcher.IsAfter(d.KeepAfter) {
+	if !slices.Contains(d.DisputedBy, issuer) && !s.oneParty(issuer, d.HeldBy) && !s.sketcher.IsAfter(d.KeepAfter) {
 		denial = worse(denial, rules.NotNow(RuleNotDisputed, "a bank keeps the bills only once the issuer has disputed, or has not reimbursed by %v: %s", d.KeepAfter, d.Summary()))
 	}
 	if denial != nil {

@@ -35,9 +35,10 @@ func readRestored(r *entry.Reader, endorsee Party) (t Restored) {
 	return t
 }
 
-// allowReturn lets the next holder undo the event under way, until the bill's next version.
+// allowReturn lets the next holder undo the event under way, until the bill's next version. b is as that event leaves it.
+// A return is signed by the holder alone, so it must not end another member's title.
 func (s *step) allowReturn(b *Bill, to Restored) {
-	if s.has(governance.Returns) {
+	if s.has(governance.Returns) && (b.Endorsee.IsZero() || b.Endorsee.Member == b.Holder.Member || b.Endorsee == to.Endorsee) {
 		b.Returnable, b.ReturnTo = true, to
 	}
 }
@@ -46,7 +47,8 @@ func (s *step) handBack(b *Bill) error {
 	to := b.ReturnTo
 	switch {
 	case !b.Returnable:
-		return b.refuse(RuleNotReturnable, "a bill is returned only straight after its first issue, or another member's transfer, endorsement or release")
+		return b.refuse(RuleNotReturnable, "a bill is returned only straight after its first issue, or another member's transfer, endorsement or release, "+
+			"and not if that gave the title to a member other than the holder")
 	case to != Restored{s.event.Holder, s.event.Endorsee, s.event.Named}:
 		return b.refuse(RuleWrongState, "the write does not name the holder and the title that the bill had before")
 	case to.Holder.IsZero():

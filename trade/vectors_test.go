@@ -58,8 +58,10 @@ func everyEvent() [][]attempt {
 			act("bank1", trade.OpSurrenderForPaper, 14), {"shipper1", acceptAs(15, trade.OnPaper)},
 		},
 		{{"shipper1", issueTo(0, owner, nobody)}, offer(1, trade.OfferTerms{To: buyer}), {"bank1", onBill(trade.OpTake, 2, trade.Event{Holder: buyer})}},
-		honoured(party("bank2"), attempt{"bank3", reimburse(3)}, attempt{"bank1", reimburse(4)}),
-		honoured(owner, attempt{"bank1", reimburse(3)}, attempt{"bank3", trade.Reimburse(creditID, "r", "1")}),
+		honoured(party("bank2"), attempt{"bank3", reimburse(3)}, attempt{"bank1", toConfirmer(billAt(4)...)}),
+		honoured(owner, attempt{"bank1", reimburse(3)}),
+		append(honoured(nobody)[:2:2], attempt{"shipper2", present(creditID, "1", nil)}, attempt{"bank2", trade.Honour(creditID, "h", "1", nil)},
+			attempt{"bank3", trade.Reimburse(creditID, "r", "1")}, attempt{"bank1", toConfirmer()}),
 		honoured(nobody, attempt{"bank1", dispute}, attempt{"bank2", keep(3)}, attempt{"bank1", withoutBills}),
 		append(honoured(nobody)[:4:4], attempt{"bank1", honourFor(creditID, billAt(2))}),
 		{

@@ -25,6 +25,10 @@ func reimburse(version uint64) entry.Write {
 	return trade.Reimburse(creditID, "r", "1", billAt(version)...)
 }
 
+func toConfirmer(bills ...trade.BillVersion) entry.Write {
+	return trade.Event{Op: trade.OpReimburse, Document: creditID, Ref: "c", Drawing: "1", Bills: bills, ToConfirmer: true}.Write()
+}
+
 func keep(version uint64) entry.Write { return trade.Keep(creditID, "k", "1", billAt(version)) }
 
 var (
@@ -75,8 +79,7 @@ func TestAnHonouredBillStaysLockedUntilTheIssuerReimburses(t *testing.T) {
 	w.play(t, line{saved, "bank1", reimburse(3)})
 	w.wantBill(t, billID, "active at version 4, held by bank1, to order, blank")
 	w.wantAwaited(t)
-	w.play(t, line{"refused not-holder", "bank2", keep(3)}, line{"refused wrong-bills", "bank3", reimburse(3)},
-		line{saved, "bank3", trade.Reimburse(creditID, "r", "1")}, line{saved, "bank1", trade.Pledge(billID, 4)})
+	w.play(t, line{"refused not-holder", "bank2", keep(3)}, line{saved, "bank1", trade.Pledge(billID, 4)})
 }
 
 func TestTheIssuersOwnHonourLocksNothing(t *testing.T) {
@@ -89,10 +92,11 @@ func TestTheIssuersOwnHonourLocksNothing(t *testing.T) {
 
 func TestBillsAndTitlePassThroughTheConfirmerToTheIssuer(t *testing.T) {
 	w := honouredBill(t, party("bank2"))
-	w.play(t, line{"not now wrong-bills", "bank1", reimburse(4)}, line{saved, "bank3", reimburse(3)})
+	w.play(t, line{"not now wrong-bills", "bank1", reimburse(4)}, line{"not now wrong-state", "bank1", toConfirmer(billAt(4)...)}, line{saved, "bank3", reimburse(3)})
 	w.wantBill(t, billID, "active at version 4, held by bank3, to the order of bank3, and locked by drawing 1 of credit bank1/LC-1")
 	w.wantAwaited(t, "bank1", "bank2")
-	w.play(t, line{"refused wrong-bills", "bank1", reimburse(3)}, line{saved, "bank1", reimburse(4)})
+	w.play(t, line{"refused owes-confirmer", "bank1", reimburse(3)}, line{"refused owes-confirmer", "bank1", reimburse(4)},
+		line{"refused wrong-bills", "bank1", toConfirmer(billAt(3)...)}, line{saved, "bank1", toConfirmer(billAt(4)...)})
 	w.wantBill(t, billID, "active at version 5, held by bank1, to the order of bank1")
 }
 
@@ -138,6 +142,35 @@ func TestABankThatSucceedsTheIssuerKeepsAtOnce(t *testing.T) {
 	w := honouredBill(t, nobody)
 	w.succeed("bank1", "bank2")
 	w.play(t, line{"refused same-party", "bank2", inNameOf("bank1", reimburse(3))}, line{saved, "bank2", keep(3)})
+}
+
+func TestTheBankThatHonouredIsRepaidOnce(t *testing.T) {
+	plain := trade.Reimburse(creditID, "r", "1")
+	withNoBills := func(version int) *world {
+		w := confirmedCredit(t)
+		w.setVersion(version)
+		w.play(t, line{saved, "shipper2", present(creditID, "1", nil)}, line{saved, "bank2", trade.Honour(creditID, "h", "1", nil)})
+		return w
+	}
+	honouredBill(t, nobody).play(t, line{saved, "bank1", reimburse(3)}, line{"refused wrong-state", "bank3", plain}, line{"refused wrong-state", "bank3", withoutBills})
+	honouredBill(t, nobody).play(t, line{saved, "bank1", dispute}, line{saved, "bank2", keep(3)}, line{saved, "bank3", withoutBills}, line{"refused owes-confirmer", "bank1", withoutBills})
+	withNoBills(6).play(t, line{saved, "bank1", plain}, line{"refused wrong-state", "bank3", plain})
+	withNoBills(6).play(t, line{"refused same-party", "bank3", toConfirmer()}, line{saved, "bank3", plain}, line{"refused owes-confirmer", "bank1", plain}, line{saved, "bank1", toConfirmer()})
+	withNoBills(5).play(t, line{saved, "bank1", plain}, line{saved, "bank3", plain})
+	withNoBills(5).play(t, line{saved, "bank3", plain}, line{saved, "bank1", plain})
+}
+
+func TestTheIssuerAnswersTheConfirmerWhoeverHasSucceededTheNominatedBank(t *testing.T) {
+	after := func(leaver, successor string) *world {
+		w := honouredBill(t, nobody)
+		w.play(t, line{saved, "bank3", reimburse(3)})
+		w.succeed(leaver, successor)
+		return w
+	}
+	repay := toConfirmer(billAt(4)...)
+	after("bank2", "bank1").play(t, line{"not now not-disputed", "bank3", keep(4)}, line{saved, "bank1", dispute}, line{saved, "bank1", repay})
+	after("bank1", "bank2").play(t, line{"not now not-disputed", "bank3", keep(4)}, line{saved, "bank2", inNameOf("bank1", repay)})
+	after("bank3", "bank1").play(t, line{"not now same-party", "bank1", repay}, line{saved, "bank1", inNameOf("bank3", keep(4))})
 }
 
 func TestADrawingHonouredUnderVersion5FinishesAsBefore(t *testing.T) {
@@ -275,6 +308,19 @@ func TestANamedEndorsementThatMovedTheBillIsUndone(t *testing.T) {
 	w.wantBill(t, billID, "active at version 3, held by shipper2, to the order of shipper2")
 }
 
+func TestAReturnEndsNoOtherMembersTitle(t *testing.T) {
+	w, owner, bank := newWorld(), party("shipper2"), party("bank1")
+	w.play(t, line{saved, "shipper1", issueTo(0, owner, owner)},
+		line{saved, "shipper2", trade.Endorse(billID, 1, trade.Endorsement{Endorsee: bank, Holder: party("bank2")})},
+		line{"refused not-returnable", "bank2", trade.Return(billID, 2, trade.Restored{Holder: owner, Endorsee: owner})},
+		line{saved, "bank2", trade.Transfer(billID, 2, party("bank3"))}, line{saved, "bank3", trade.Return(billID, 3, trade.Restored{Holder: party("bank2"), Endorsee: bank})})
+	w.wantBill(t, billID, "active at version 4, held by bank2, to the order of bank1")
+	for _, straight := range []bool{false, true} {
+		newWorld().play(t, line{saved, "shipper1", trade.IssueBill(billID, 0, trade.BillTerms{Straight: straight, Holder: owner, Endorsee: bank})},
+			line{"refused not-returnable", "shipper2", trade.Return(billID, 1, trade.Restored{})})
+	}
+}
+
 func TestOnlyTheNextActIsAReturn(t *testing.T) {
 	back := trade.Restored{Holder: party("shipper2")}
 	for _, acts := range [][]line{
@@ -296,12 +342,9 @@ func TestOnlyTheNextActIsAReturn(t *testing.T) {
 	}
 }
 
-func TestAHolderWithoutTitleReturnsAMisIssue(t *testing.T) {
+func TestAHolderReturnsAMisIssue(t *testing.T) {
 	w := newWorld()
-	w.play(t, line{saved, "shipper1", issueTo(0, party("bank1"), party("bank2"))}, line{saved, "bank1", trade.Return(billID, 1, trade.Restored{})})
-	if told := must(w.told(w.position-1, nil)); !slices.Contains(told, "bank2") {
-		t.Errorf("only %v are told that the title has ended", told)
-	}
+	w.play(t, line{saved, "shipper1", issueTo(0, party("bank1"), party("bank1:a"))}, line{saved, "bank1", trade.Return(billID, 1, trade.Restored{})})
 	w.wantBill(t, billID, "void at version 2, held by shipper1, to order, blank")
 	w.play(t, line{saved, "shipper1", issueTo(2, party("bank3"), nobody)}, line{saved, "bank3", trade.Return(billID, 3, trade.Restored{})},
 		line{saved, "shipper1", issueTo(4, party("shipper2"), nobody)}, line{saved, "shipper2", trade.Surrender(billID, 5, true)},
@@ -324,7 +367,7 @@ func TestAnAcceptanceSaysWhatItMakesOfTheBill(t *testing.T) {
 
 func newInVersion6() []entry.Write {
 	return []entry.Write{
-		honourFor(creditID, billAt(2)), reimburse(3), withoutBills, keep(3), acceptAs(9, trade.Void),
+		honourFor(creditID, billAt(2)), reimburse(3), withoutBills, toConfirmer(), keep(3), acceptAs(9, trade.Void),
 		trade.Replace(billAt(9), successors("bank1", "X", "Y")), trade.Return(billID, 9, trade.Restored{Holder: party("bank2")}),
 		trade.Certify(billID, "c", trade.Claim{Version: 9, State: trade.Replaced, Holder: party("bank1")}),
 	}
@@ -356,7 +399,8 @@ func TestDualControlCoversTheNewEvents(t *testing.T) {
 }
 
 func TestAFiledReimbursementNeedsApprovalAfterItsBillsHaveMoved(t *testing.T) {
-	honouredBill(t, nobody).play(t, line{saved, "bank1", filed(reimburse(3), 0)}, line{saved, "bank3", reimburse(3)}, line{"not now needs-approval", "bank1", reimburse(4)})
+	honouredBill(t, nobody).play(t, line{saved, "bank1", filed(toConfirmer(billAt(3)...), 0)}, line{saved, "bank3", reimburse(3)},
+		line{"not now needs-approval", "bank1", toConfirmer(billAt(4)...)})
 	honouredBill(t, nobody).play(t, line{saved, "bank3", trade.FileInstruction("bank3", 0, reimburse(3))}, line{saved, "bank1", reimburse(3)},
-		line{"not now needs-approval", "bank3", trade.Reimburse(creditID, "r", "1")})
+		line{"refused wrong-state", "bank3", trade.Reimburse(creditID, "r", "1")})
 }

@@ -30,7 +30,9 @@ func (a *app) creditCommand() *cobra.Command {
 
 func (a *app) reimburseCommand() *cobra.Command {
 	e := a.event(trade.OpReimburse, "reimburse ID")
-	e.Long = e.Short + ".\nWrite it before you pay. It is refused if that bank has kept the bills, unless you give --without-bills."
+	e.Long = e.Short + ".\nWrite it before you pay. It is refused if that bank has kept the bills, unless you give --without-bills.\n" +
+		"Once the confirmer has reimbursed, the issuer owes that bank instead, and must give --to-confirmer."
+	e.Flags().BoolVar(&e.action.ToConfirmer, "to-confirmer", false, "you repay the confirmer, which has repaid the bank that honoured")
 	e.Flags().BoolVar(&e.action.WithoutBills, "without-bills", false, "the bills have been kept, and you repay all the same")
 	return e.Command
 }

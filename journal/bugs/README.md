@@ -609,6 +609,10 @@ Bills, credits, documents and bulk issue.
 - [A document that replaced a pledged bill was issued, and both were live](trade/replaced-bill-stays-live.md)
 - [An issuer reimbursed for a bill that had gone to a third bank](trade/reimbursed-for-a-gone-bill.md)
 - [A paid bill was paid for again under new numbers](trade/paid-again-under-new-numbers.md)
+- [A holder's return ended a third bank's title](trade/return-ended-a-third-banks-title.md)
+- [The nominated bank was repaid twice](trade/nominated-bank-repaid-twice.md)
+- [An MT707 lost a term whose field did not begin its line](trade/swift-term-lost-in-a-damaged-line.md)
+- [An issuer that had succeeded the nominated bank could not repay the confirmer](trade/successor-issuer-could-not-repay-confirmer.md)
 - [The feed did not say what an acceptance made of its bill](trade/accept-hid-its-outcome.md)
 - [A credit was saved on terms that its MT700 contradicts](trade/credit-contradicts-its-file.md)
 - [An amendment ignored its currency, and a tolerance in words](trade/amendment-ignored-currency-and-words.md)

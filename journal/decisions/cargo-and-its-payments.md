@@ -24,6 +24,7 @@ A check in the client would leave a gap for a write that waits for approval. So 
 
 The bills' versions can change while the write travels, when the confirmer reimburses just before the issuer. The client then fills the write in again, until its bytes stay the same.
 So one call can have three forms. Our first guard tied only two of them to a filing, and a confirmer's cancelled reimbursement was saved by one key once the issuer had taken the bills. Now all three count as filed.
+Filling in again also [hid whom the issuer owed](../bugs/trade/nominated-bank-repaid-twice.md), so an issuer that is overtaken is now refused, until it says that it repays the confirmer.
 
 Fourteen days stands for the five banking days of UCP 600, since the ledger knows no calendar. A bank that a succession has made one with the issuer may keep at once, as nobody could answer it.
 

@@ -75,7 +75,9 @@ func TestABillStaysWithItsCreditThroughReimbursementAndSplit(t *testing.T) {
 		bank2 0 credit reimburse bank1/C => with bill shipper1/B
 		bank2 0 bill dossier --file whole.txt --proof whole.json --ref n1 --out locked.json
 		bank5 3 verify locked.json --bill shipper1/B --ref n1 => Locked; held by bank2, to the order of bank2
-		bank1 0 credit reimburse bank1/C
+		bank1 1 credit reimburse bank1/C => the issuer now owes bank2
+		bank1 0 credit reimburse bank1/C --to-confirmer --ref r => by repaying the confirmer
+		bank1 0 credit reimburse bank1/C --to-confirmer --ref r => Already saved
 		bank1 0 bill endorse shipper1/B --to bank3:mill --transfer
 		shipper1 1 bill replace shipper1/B --file east.txt --number E --blank => surrendered for amendment
 		bank3 0 bill surrender shipper1/B --for amendment
@@ -190,5 +192,5 @@ func TestACancelledReimbursementStaysCancelledThoughItsBillsMove(t *testing.T) {
 		bank1 0 credit reimburse bank1/C
 		bank2 0 member controls --needs-approval none
 		bank2 3 credit reimburse bank1/C --ref pay => use a new reference
-		bank2 0 credit reimburse bank1/C --ref again`)
+		bank2 1 credit reimburse bank1/C => nothing more is owed`)
 }

@@ -171,10 +171,11 @@ func (h *Honour) fill(a *client.Action) (*File, error) {
 type Reimbursement struct {
 	OfDrawing
 	WithoutBills bool `json:"without_bills,omitempty" doc:"Needed if that bank has kept the bills, so that you do not get them."`
+	ToConfirmer  bool `json:"to_confirmer,omitempty" doc:"Needed if the confirmer has reimbursed that bank, so that the issuer owes the confirmer instead."`
 }
 
 func (r *Reimbursement) fill(a *client.Action) (*File, error) {
-	a.WithoutBills = r.WithoutBills
+	a.WithoutBills, a.ToConfirmer = r.WithoutBills, r.ToConfirmer
 	return r.OfDrawing.fill(a)
 }
 

@@ -62,6 +62,10 @@ func (c *call) steps(in *stepsQuery) (*Steps, error) {
 func (c *call) try(a *client.Action) (Step, error) {
 	step := Step{Event: stepName(a.Op), For: a.For, NamesVersion: trade.NamesVersion(a.Op)}
 	preview, err := c.Client.Preview(c.ctx, *a)
+	if denial, ok := errors.AsType[*client.Error](err); ok && denial.Rule == trade.RuleOwesConfirmer {
+		a.ToConfirmer = true
+		preview, err = c.Client.Preview(c.ctx, *a)
+	}
 	if denial, ok := errors.AsType[*client.Error](err); ok && denial.Rule == trade.RuleKept {
 		preview, err = c.Client.Preview(c.ctx, *a, client.WithoutBills())
 	}

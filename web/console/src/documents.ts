@@ -2,7 +2,7 @@ import type { BillAtPosition, CreditAtPosition, Drawing, DrawingPage, RecordAtPo
 import { Failure, get } from "./api";
 import { waitingFor, waitingNotice } from "./approvals";
 import { address, button, card, type Content, facts, form, h, notice, quiet, table } from "./dom";
-import { keptForm, paidBillForm, possessionForm, reissueForm } from "./events";
+import { reimbursementForm, paidBillForm, possessionForm, reissueForm } from "./events";
 import { checkDocument } from "./evidence";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
@@ -119,8 +119,9 @@ function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): 
 function drawingsCard(visit: Visit, drawings: (Drawing & { steps: Step[] })[], next?: string): Content {
   const none = emptyPage(visit, "after", next);
   if (drawings.length === 0) return none && card("Drawings", quiet(none), pager(visit, "after", next));
-  const stepsOf = ({ credit: id, drawing, kept_by, steps }: (typeof drawings)[0]) => {
-    const tailor = ({ event }: Step) => ({ given: { id, drawing }, form: kept_by && event === "credit.reimburse" ? keptForm : undefined });
+  const stepsOf = (row: (typeof drawings)[0]) => {
+    const { credit: id, drawing, steps } = row;
+    const tailor = ({ event }: Step) => ({ given: { id, drawing }, form: event === "credit.reimburse" ? reimbursementForm(row) : undefined });
     return h("div", { class: "under", "data-key": drawing }, stepButtons(visit.about, steps, tailor, "small"));
   };
   const rows = table(drawings, [

@@ -48,8 +48,16 @@ export const paidBillForm = asks<api.Acceptance>(
   tick("keeps_number", 'A credit has paid for this bill, and we will issue it again under the same number. For new numbers we would use "Split, merge or switch"'),
 );
 
-/** keptForm is for a drawing whose bills another bank has kept. */
-export const keptForm = asks<api.Reimbursement>("Reimburse", tick("without_bills", "Reimburse although the bills have been kept, so that we do not get them"));
+/** reimbursementForm is for a drawing whose bills another bank has kept, or which the confirmer has reimbursed first. */
+export function reimbursementForm({ credit, payer, kept_by, reimbursed_by }: api.Drawing) {
+  const confirmer = !credit.startsWith(`${payer}/`) && reimbursed_by?.[0];
+  if (!kept_by && !confirmer) return undefined;
+  return asks<api.Reimbursement>(
+    "Reimburse",
+    ...(confirmer ? [tick("to_confirmer", `Repay ${confirmer}, and not ${payer}, which ${confirmer} has repaid`)] : []),
+    ...(kept_by ? [tick("without_bills", "Reimburse although the bills have been kept, so that we do not get them")] : []),
+  );
+}
 
 /** What is left out here comes from the gateway. Buttons are in this order, after those of the events that are not listed. */
 const wordings: Record<string, Partial<EventForm>> = {

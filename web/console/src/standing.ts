@@ -94,7 +94,7 @@ function drawingDuties(drawing: Drawing, credit: Credit, bank: string): Duty[] {
   const duties: Duty[] = [];
   if (state === "honoured" && bank === payer) duties.push(["Settle it"]);
   if (held_by === bank && disputed_by?.includes(issuerOf(drawing))) duties.push(["Keep its bills, or wait for the issuer to reimburse"]);
-  if (held_by && held_by !== bank && bank !== payer) duties.push(["Reimburse it, which gives you its bills, or dispute it"]);
+  if (held_by && held_by !== bank && bank !== payer) duties.push([`Reimburse it, which gives you its bills, or dispute it. You would owe ${held_by}`]);
   return duties;
 }
 

@@ -439,6 +439,18 @@ for (const [keys, signer, opener, payer] of [["one key", withOneKey, "bank1", "b
     assert.deepEqual([show("bill", bill).holder, show("bill", bill).credit], [payer, undefined]);
   });
 
+  test(`with ${keys}, an issuer repays the confirmer that has reimbursed first`, async () => {
+    const [id, bill] = [`${opener}/OWED-${tag}`, issue(`OWED-${tag}-1`, "shipper2")];
+    const opens = await signer(opener);
+    await opens("#work", "Issue a credit", { "The credit's terms": sample("credit.txt"), Number: `OWED-${tag}`, Beneficiary: "shipper2", Nominated: "bank5", Confirming: "bank2", "Last day": "2099-04-30" });
+    network.as("bank2", "credit", "confirm", id);
+    network.as("shipper2", "credit", "present", id, "--bill", bill, "--percent", "100");
+    network.as("bank5", "credit", "honour", id);
+    network.as("bank2", "credit", "reimburse", id);
+    await opens(at("credit", id), "Reimburse", { "Repay bank2, and not bank5": "" });
+    assert.equal(show("bill", bill).holder, opener);
+  });
+
   test(`with ${keys}, a bill is handed back, and two are replaced by two others`, async () => {
     const [first, second] = [issue(`OLD-${tag}-1`, "shipper2"), issue(`OLD-${tag}-2`, "shipper2")];
     network.as("shipper2", "bill", "transfer", first, "--to", payer);

@@ -266,6 +266,11 @@ const reimbursedBills: Field = (reader, into) => {
   if (into.bills!.length === 0) into.facts.push({ name: "bills", value: "none, since another bank has kept them" });
 };
 
+const repaid: Field = (reader, into) => {
+  if (reader.skips(toConfirmerMark))
+    into.facts.push({ name: "repays", value: "the confirmer, and not the bank that honoured" });
+};
+
 const restored: Field = (reader, into) => {
   holderIfChanged(reader, into);
   const isUndoneIssue = into.facts.length === 0;
@@ -348,7 +353,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x2b: ["credit settle", drawing],
   0x2c: ["credit close"],
   0x2d: ["credit note", commitment],
-  0x2e: ["credit reimburse", drawing, addition(reimbursedBills)],
+  0x2e: ["credit reimburse", drawing, addition(reimbursedBills), repaid],
   0x2f: ["credit dispute", optionalCommitment, drawing],
   0x30: ["credit keep", drawing, bills],
   0x40: ["record put", choice("shared", "", "yes"), value],
@@ -364,6 +369,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
 };
 
 const [recordPut, firstInstructionOp, firstGovernanceOp] = [0x40, 0x50, 0x80];
+const toConfirmerMark = 6;
 const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x30];
 const [inNameOfMark, approvalMark, additionMark] = [2, 3, 4];
 

@@ -72,7 +72,7 @@ func (b *books) judgeAfterHonour(c *credit, d *drawing, by entry.Header, e trade
 	case trade.OpDispute:
 		return when(answers && !d.disputed, func() { d.disputed = true })
 	case trade.OpReimburse:
-		return when(answers && e.WithoutBills == d.kept && (namesLocked || !d.forwarded && len(e.Bills) == 0), func() {
+		return when(answers && !e.ToConfirmer && e.WithoutBills == d.kept && (namesLocked || !d.forwarded && len(e.Bills) == 0), func() {
 			d.reimbursed, d.forwarded = true, false
 			b.move(e.Bills, c.issuer, false)
 		})

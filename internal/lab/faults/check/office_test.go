@@ -157,6 +157,10 @@ func TestCargo(t *testing.T) {
 		{"the nominated bank gives it away", func(s *story) { forwarded(s); s.save("bank2", trade.Transfer(id, 3, beneficiary), 0) }, broken},
 		{"it is kept with no dispute", func(s *story) { forwarded(s); s.save("bank2", keep, 0) }, broken},
 		{"the issuer pays and does not get it", func(s *story) { forwarded(s); s.save("bank1", trade.Reimburse(creditID, "old", "0"), 0) }, broken},
+		{"the issuer repays a confirmer that has paid nothing", func(s *story) {
+			forwarded(s)
+			s.save("bank1", trade.Event{Op: trade.OpReimburse, Document: creditID, Ref: "r", Drawing: "0", Bills: billAt(0, 3), ToConfirmer: true}.Write(), 0)
+		}, broken},
 		{"both keep and reimburse win", func(s *story) { kept(s); s.save("bank1", reimburse, 0) }, broken},
 		{"a reimbursement is denied", func(s *story) { forwarded(s); s.deny("bank1", reimburse) }, broken},
 		{"a live bill is replaced", func(s *story) { s.save("bank1", honour(0), 0); s.save("shipper1", replace(3), 0) }, broken},

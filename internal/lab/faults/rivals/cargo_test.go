@@ -64,7 +64,7 @@ func (r *rig) raceForForwardedBill(disputed bool) (*contest, []outcome) {
 	c.add(r, "bank3", 0, trade.Event{Op: trade.OpKeep})
 	c.add(r, "bank4", 0, trade.Event{Op: trade.OpKeep})
 	c.add(r, "bank3", 3, trade.Event{Op: trade.OpTransfer, Holder: trade.Party{Member: "bank5"}})
-	lawful := []outcome{{"bank2 reimburse, bank4 reimburse", "bank2 active"}, {"bank4 reimburse, bank2 reimburse", "bank2 active"}}
+	lawful := []outcome{{"bank2 reimburse", "bank2 active"}, {"bank4 reimburse, bank2 reimburse", "bank2 active"}}
 	if disputed {
 		r.do("bank2", trade.Event{Op: trade.OpDispute, Document: cargoCredit, Drawing: c.bill})
 		lawful = append(lawful, outcome{"bank3 keep", "bank3 active"}, outcome{"bank4 reimburse, bank4 keep", "bank4 active"})
@@ -131,6 +131,7 @@ func TestCargoAgainstItsRivals(t *testing.T) {
 		}
 		r.race(moment, racers)
 		for c, outcomes := range lawful {
+			r.repayConfirmer(c.racers["bank2 reimburse"])
 			got := r.outcomeOf(c)
 			if seen[got]++; !slices.Contains(outcomes, got) {
 				t.Errorf("%s ends with %q, and the rules allow only %q", c.bill, got, outcomes)
@@ -139,6 +140,14 @@ func TestCargoAgainstItsRivals(t *testing.T) {
 	}
 	t.Log(seen)
 	r.audit()
+}
+
+// repayConfirmer has an issuer that the confirmer has overtaken do as its refusal says.
+func (r *rig) repayConfirmer(issuer *racer) {
+	if issuer != nil && issuer.done == nil && issuer.denial.Rule == trade.RuleOwesConfirmer {
+		issuer.action.ToConfirmer = true
+		issuer.run(r.ctx)
+	}
 }
 
 // outcomeOf also requires that the racers with receipts, and they alone, have made the events since the race began.
