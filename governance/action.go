@@ -116,7 +116,8 @@ func (r *Roster) amend(a Action, version int) (*Roster, error) {
 		return nil, err
 	}
 	// A drop lapses open proposals too, since their voters counted on the nodes that it shuts out.
-	if !a.Members.IsZero() || len(a.Rules) > 0 || SafeSteps.In(version) && d.ShutsOutMoreThan(r) {
+	// So does a reset of time, or it would open those again on which votes have been refused as too late.
+	if !a.Members.IsZero() || len(a.Rules) > 0 || a.ResetTime || SafeSteps.In(version) && d.ShutsOutMoreThan(r) {
 		d.Epoch++
 	}
 	if SafeSteps.In(version) {

@@ -36,7 +36,8 @@ type Clocks struct {
 	Resets uint64 `json:"resets,omitempty"`
 	// Peak is the LatestDate before this entry.
 	Peak entry.Time `json:"peak,omitempty"`
-	// Floor is the ledger time that the last recovery order set. No reset goes past it, so that dates still tell the histories apart.
+	// Floor is the ledger time that the last recovery order set, or else the last under version 5. No reset goes past it,
+	// so that dates still tell the histories apart, and what was refused as too late stays so.
 	Floor entry.Time `json:"floor,omitempty"`
 }
 
@@ -165,7 +166,7 @@ func (c *Clocks) Doubt(ledgerTime, date, signed entry.Time) rules.Doubt {
 	ledgerTime, signed = c.TimeAfter(ledgerTime, date), min(signed, entry.MaxClock)
 	return rules.Doubt{
 		Behind: date - min(ledgerTime, signed.Add(ClockGrace)), Ahead: max(0, max(signed, c.High).Add(-ClockGrace)-date),
-		Unborne: date > max(ledgerTime, signed).Add(DateSlack),
+		Unborne: date > max(ledgerTime, signed).Add(DateSlack), Floor: c.Floor,
 	}
 }
 

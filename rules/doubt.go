@@ -11,6 +11,8 @@ type Doubt struct {
 	Behind, Ahead entry.Time
 	// Unborne says that neither ledger time nor the signer's clock bears the date out. No deadline may then run from it.
 	Unborne bool
+	// Floor is the time before which no vote can take ledger time.
+	Floor entry.Time
 }
 
 // Passed tells whether a deadline is past by every clock, for a write of a date.

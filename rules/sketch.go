@@ -139,6 +139,9 @@ func (s *Sketcher) IsAfter(moment entry.Time) bool {
 	return false
 }
 
+// IsBelowFloor tells whether no vote can open a passed deadline again. A sketch that was made ahead says no.
+func (s *Sketcher) IsBelowFloor(moment entry.Time) bool { return moment < s.doubt.Floor }
+
 // Start is Now for a deadline that runs from the write's date. If that is in doubt, End turns the write down.
 func (s *Sketcher) Start() entry.Time {
 	if s.undecided == nil {

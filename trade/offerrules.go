@@ -2,6 +2,7 @@ package trade
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -63,9 +64,15 @@ func (s *step) endOffer(b *Bill) (err error) {
 	return err
 }
 
+// tooLate is for the denial of a write whose deadline has passed. Where a vote can take ledger time back before it, that is not final.
+func (s *step) tooLate(deadline entry.Time, denial *rules.Denial) *rules.Denial {
+	denial.Final = !s.has(governance.VotersClocks) || s.sketcher.IsBelowFloor(deadline)
+	return denial
+}
+
 func (s *step) checkUnlapsed(b *Bill) error {
 	if s.sketcher.IsAfter(b.Offer.Until) {
-		return b.refuse(RuleLapsed, "the offer has lapsed")
+		return s.tooLate(b.Offer.Until, b.refuse(RuleLapsed, "the offer has lapsed"))
 	}
 	return nil
 }

@@ -132,7 +132,7 @@ func TestTheNominatedBankCannotBindTheIssuer(t *testing.T) {
 
 func TestNoPartyEndsACreditEarlyOrKeepsItOpen(t *testing.T) {
 	t.Run("an issue that has expired", func(t *testing.T) {
-		newWorld().play(t, line{"refused past-expiry", "bank1", trade.IssueCredit(creditID, confirmed, trade.CreditTerms{Expiry: 999})})
+		newWorld().play(t, line{"not now past-expiry", "bank1", trade.IssueCredit(creditID, confirmed, trade.CreditTerms{Expiry: 999})})
 	})
 	t.Run("a pending extension", func(t *testing.T) {
 		w := confirmedCredit(t)

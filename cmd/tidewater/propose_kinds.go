@@ -159,7 +159,7 @@ func proposeTime() (*cobra.Command, actionMaker) {
 		Use:   "time",
 		Short: "Take ledger time back, after it has followed wrong clocks",
 		Long: `Take ledger time back to the voters' clocks, if it is over 5 minutes past them. Set those clocks right first.
-Credits, offers and proposals that have lapsed early are then open again, unless a write has ended them.
+Credits and offers that have lapsed early are then open again, unless a write has ended them. All other proposals lapse.
 It needs the votes both for a change of nodes and for a change of rules.`,
 		Args: cobra.NoArgs,
 	}

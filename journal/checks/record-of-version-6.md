@@ -36,7 +36,7 @@ Over 60,000 writes were given up with a copy under way, and none was saved behin
 ## What was found
 
 - **The vote that undoes a leap also undoes refusals.** In run 7 two takes were refused as `offer-lapsed` while all clocks were fast. Sent again after the vote, they were saved.
-  The vote is meant to open such offers again, but the promises say that a refused write never appears. That is the known issue `refusal-undone-with-a-leap`.
+  The vote is meant to open such offers again, but the promises say that a refused write never appears. It has been [fixed](../bugs/consensus/refusal-undone-with-a-leap.md).
 - **Runs 6 and 9 broke the bound of 2 s.** At the late writes the four cores were 1 to 7% idle, with up to nine nodes on them during changes of voters. In run 6 the load's own cancellations came 1.5 s late.
   That fits the known waits on starved processors, but no run on idle cores has shown that it is the only cause.
 

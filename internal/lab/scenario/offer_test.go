@@ -26,7 +26,7 @@ func TestOffersAndPaper(t *testing.T) {
 	d.script(`
 		bank3 0 record put clock moves
 		bank3 0 bill list --awaiting => the offer has lapsed
-		bank3 1 bill take shipper1/B => the offer has lapsed
+		bank3 3 bill take shipper1/B => the offer has lapsed
 		bank2 0 bill surrender shipper1/B --for paper => for a switch to paper
 		bank3 0 bill list --awaiting => 0 listed
 		shipper1 0 bill list --awaiting => surrendered-for-paper

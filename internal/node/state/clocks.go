@@ -29,9 +29,14 @@ func loadClocks(s store) (*governance.Clocks, error) {
 // applyClocks applies a clock entry, and notes its effects in the next tip.
 func (m *Machine) applyClocks(data []byte, next *point) error {
 	e, err := entry.ParseClocks(data)
-	if err == nil {
-		next.clocks, next.time, err = governance.ApplyClocks(&m.txn, m.tip.roster, m.tip.clocks, m.tip.size, m.tip.term, m.tip.time, e)
+	if err != nil {
+		return err
 	}
+	last := m.tip.clocks
+	if !last.InLog() && !m.genesis.Roster().Has(governance.VotersClocks) {
+		last = &governance.Clocks{Floor: m.tip.time} // earlier versions have refused writes for good by this time
+	}
+	next.clocks, next.time, err = governance.ApplyClocks(&m.txn, m.tip.roster, last, m.tip.size, m.tip.term, m.tip.time, e)
 	return err
 }
 

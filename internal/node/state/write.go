@@ -211,12 +211,13 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if m.awaitsMembers(s, now, denial) && leader.AskTime(denial.Deadline, s.extras.Clock) {
 		return Outcome{Denial: errOutOfOrder} // it goes again, and so does the rest of its request
 	}
-	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed; mayBeLate && denial.Final {
-		if refusal := m.refusalAtTip(s, w); refusal != nil {
-			outcome.Denial = refusal
+	lateVote := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) && denial.Final
+	if lateVote || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed {
+		if atTip := m.lateAtTip(s, w, denial.Rule); atTip != nil {
+			outcome.Denial = atTip
 		} else {
 			denial.Final = false
-			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
+			leader.AskRoot() // or on an idle ledger its own time would stay before the deadline
 		}
 	} else if denial.Rule == ruleExpired && !denial.Final {
 		leader.AskRoot() // which proves the time to a client whose own clock is slow
@@ -224,12 +225,15 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	return outcome
 }
 
-// refusalAtTip returns the rules' refusal of a write at the ledger's own time, or nil. A proposal, credit or offer that
-// has run out only by this leader's clock may be open by the next one's.
-func (m *Machine) refusalAtTip(s *signed, w *write) *rules.Denial {
+// lateAtTip returns the rules' denial of a write at the ledger's own time, if that is final or by a given rule. A proposal, credit or
+// offer that has run out only by this leader's clock may be open by the next one's, and so may any while a reset of time waits.
+func (m *Machine) lateAtTip(s *signed, w *write, rule string) *rules.Denial {
+	if m.tip.clocks.Resets != m.tip.roster.TimeResets {
+		return nil
+	}
 	defer m.txn.discard()
 	_, err := m.runRules(m.contextAt(s, m.tip.time), w)
-	if denial, denied := errors.AsType[*rules.Denial](err); denied && denial.Final {
+	if denial, denied := errors.AsType[*rules.Denial](err); denied && (denial.Final || denial.Rule == rule) {
 		return denial
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -96,8 +95,10 @@ func TestAnOfferLapsesInAnOutageAndAVoteUndoesThatIfThereWasNone(t *testing.T) {
 	r.expectBill(other, bill, true, false)
 	r.check(other.Close())
 	late := r.clientAhead("bank2", gap)
-	r.expectTake(late, bill, client.Refused, trade.RuleLapsed)
-	_, first := late.Take(r.within(time.Minute), bill)
+	r.expectTake(late, bill, client.NotNow, trade.RuleLapsed) // no refusal, since it is saved below
+	if _, err := late.Take(r.within(time.Minute), bill); err == nil || client.ResultOf(err) != client.NotNow {
+		t.Errorf("the late take gives %v", err)
+	}
 	r.check(late.Close())
 
 	r.restartAhead(machines, 0)
@@ -120,14 +121,8 @@ func TestAnOfferLapsesInAnOutageAndAVoteUndoesThatIfThereWasNone(t *testing.T) {
 			break
 		}
 	}
-	taken, err := buyer.Take(r.within(time.Minute), bill)
+	_, err = buyer.Take(r.within(time.Minute), bill)
 	r.check(err)
-	known.Bug(t, "refusal-undone-with-a-leap", func() error {
-		if client.ResultOf(first) == client.Refused {
-			return known.Symptom("the take is saved at position %d, and had been %v", taken.Position, first)
-		}
-		return nil
-	})
 }
 
 // The ledger was off for the gap. Its voters then fall back to before that, and the buyer's clock is as slow.
