@@ -160,13 +160,14 @@ func (c *Clocks) TimeAfter(ledgerTime, date entry.Time) entry.Time {
 // So a deadline has passed if that clock and ledger time are past it, and is open if that clock, the date and High are not.
 // The signer's clock and High have ClockGrace.
 func (c *Clocks) Doubt(ledgerTime, date, signed entry.Time) rules.Doubt {
+	witness := signed // against a slow date
 	if signed == 0 {
-		signed = date
+		signed, witness = date, c.High
 	}
 	ledgerTime, signed = c.TimeAfter(ledgerTime, date), min(signed, entry.MaxClock)
 	return rules.Doubt{
 		Behind: date - min(ledgerTime, signed.Add(ClockGrace)), Ahead: max(0, max(signed, c.High).Add(-ClockGrace)-date),
-		Unborne: date > max(ledgerTime, signed).Add(DateSlack), Floor: c.Floor,
+		Unborne: date > max(ledgerTime, signed).Add(DateSlack) || witness > date.Add(ClockGrace), Floor: c.Floor,
 	}
 }
 

@@ -9,7 +9,7 @@ const RuleClocksDisagree = "clocks-disagree"
 // With the zero Doubt the date alone decides, as it does before version 6.
 type Doubt struct {
 	Behind, Ahead entry.Time
-	// Unborne says that neither ledger time nor the signer's clock bears the date out. No deadline may then run from it.
+	// Unborne says that neither ledger time nor the signer's clock bears the date out, or that clock is past it. No deadline may then run from it.
 	Unborne bool
 	// Floor is the time before which no vote can take ledger time.
 	Floor entry.Time
@@ -34,6 +34,6 @@ func (d Doubt) CheckStart(date entry.Time) *Denial {
 	if !d.Unborne {
 		return nil
 	}
-	return NotNow(RuleClocksDisagree, "a deadline would run from %v, by the voters' clocks, and the signer's clock is far behind that. "+
+	return NotNow(RuleClocksDisagree, "a deadline would run from %v, by the voters' clocks, and the signer's clock, or half of the voters', are far from that. "+
 		"Check this machine's clock; 'tidewater status' names the others", date)
 }

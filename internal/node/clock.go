@@ -51,6 +51,6 @@ func (s *session) checkClock(causes *protocol.Causes) {
 	}
 	if c.LedgerAhead > 0 {
 		causes.Add(protocol.CauseClockJump, "ledger time is %v ahead of its clock. "+
-			"If the clock is right, ledger time stands still until then, and credits expire early. From version 6 of the rules, 'tidewater propose time' takes it back", c.LedgerAhead.Round(time.Minute))
+			"If the clock is right, ledger time stands still until then, and credits expire early. If it has leapt under version 6 of the rules, 'tidewater propose time' takes it back", c.LedgerAhead.Round(time.Minute))
 	}
 }

@@ -69,6 +69,7 @@ Elections, replication, changes of the voters and ledger time.
 - [A dishonest leader moved ledger time ahead without limit, once an honest voter had restarted](consensus/core6-liar-ratchets-time.md)
 - [A dishonest leader put half of the voters in a term that the others ignored](consensus/core6-liar-splits-terms.md)
 - [The vote that undoes a leap also undid refusals](consensus/refusal-undone-with-a-leap.md)
+- [Slow voters backdated the start of a deadline](consensus/slow-date-starts-a-deadline.md)
 - [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)
 - [One fast gateway outweighs right members that own no majority of the voters (open)](consensus/fast-gateway-outweighs-few-members.md)
 - [Beside a gateway that is seconds fast, one slow voter backdates writes (fixed from version 6)](consensus/path6-fast-gateway-silences-members.md)

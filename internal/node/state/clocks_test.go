@@ -149,3 +149,25 @@ func TestOnlyAVoteTakesLedgerTimeBack(t *testing.T) {
 		t.Errorf("one vote has served twice: ledger time is %v", c.Time())
 	}
 }
+
+// Such a deadline would pass early, once the voters' clocks are set.
+func TestNoDeadlineRunsFromADateThatTheSignerHasPassed(t *testing.T) {
+	const none = -time.Duration(startTime) * time.Millisecond
+	for _, v := range []struct {
+		high, signer time.Duration
+		saved        bool
+	}{{0, time.Minute, false}, {0, 400 * time.Hour, false}, {time.Hour, none, false}, {0, 20 * time.Second, true}, {time.Hour, 0, true}, {0, none, true}} {
+		c := newChain(t, nil)
+		c.save("shipper1", trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}}))
+		c.root(false)
+		check(t, c.follow(c.readings(false, 0, 0, v.high, v.high).Entry()))
+		proposal, _ := c.people.Propose("shipper1", governance.Action{ResetTime: true})
+		offer := trade.Event{Op: trade.OpOffer, Document: "shipper1/B", Version: 1, Offer: trade.OfferTerms{To: trade.Party{Member: "bank2"}}, LapseMillis: 1000}
+		for _, w := range []entry.Write{offer.Write(), proposal.Write} {
+			denial := c.build(c.PrepareRequest(c.requestWith("shipper1", never, entry.Extras{Clock: startTime.Add(v.signer)}, w)))[0].Denial
+			if (denial == nil) != v.saved || denial != nil && denial.Rule != rules.RuleClocksDisagree {
+				t.Errorf("%+v: op %d meets %+v", v, w.Op, denial)
+			}
+		}
+	}
+}
