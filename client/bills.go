@@ -16,7 +16,7 @@ type Bill struct {
 	Position uint64 `json:"position"`
 	trade.Bill
 	Lapsed bool `json:"offer_lapsed,omitempty"` // its offer is over by ledger time, and locks nothing
-	// ClocksDisagree says that this machine's clock, the voters' or two members' contradict Lapsed.
+	// ClocksDisagree says that this machine's clock, the voters' or a member's contradict Lapsed.
 	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
 }
 

@@ -12,7 +12,7 @@ import (
 type Credit struct {
 	Position uint64 `json:"position"`
 	Expired  bool   `json:"expired"` // the expiry that it has at that position has passed, by ledger time
-	// ClocksDisagree says that this machine's clock, the voters' or two members' contradict Expired.
+	// ClocksDisagree says that this machine's clock, the voters' or a member's contradict Expired.
 	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
 	trade.Credit
 }

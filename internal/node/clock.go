@@ -41,6 +41,10 @@ func (s *session) checkClock(causes *protocol.Causes) {
 		causes.Add(protocol.CauseClockHeld, "the voters' clocks are %v past ledger time%s. After an outage of that length this ends in an hour. "+
 			"Otherwise set the wrong clocks", c.Held.Round(time.Second), slow)
 	}
+	if len(c.FastMembers) > 0 {
+		causes.Add(protocol.CauseClockJump, "the voters' clocks are behind the dates in the log, and behind the clocks of %s. "+
+			"Set whichever are wrong, since deadlines between them wait", strings.Join(c.FastMembers, ", "))
+	}
 	if c.PastMembers > 0 {
 		causes.Add(protocol.CauseClockJump, "its clock is %v ahead of the clocks of the members' systems, and it goes by theirs. "+
 			"Set whichever is wrong. If theirs are, credits expire late until then", c.PastMembers.Round(time.Minute))

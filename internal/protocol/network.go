@@ -54,7 +54,7 @@ type Pulse struct {
 	Crowded bool
 	// Settled is the committed ledger time, which no later entry goes back on. It is 0 until requests may have extras, and unless the client has asked.
 	Settled entry.Time
-	// Disputed is a time that two members' clocks have reached, though the voters' have fallen back. It is normally 0, and comes only with Settled.
+	// Disputed is a time that members' clocks have reached, though the voters' have fallen back. It is normally 0, and comes only with Settled.
 	Disputed entry.Time
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -55,6 +56,24 @@ func TestRightMembersKeepADeadlinePassedWhenTheVotersFallBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneRightMemberKeepsADeadlinePassedWhenTheVotersFallBack(t *testing.T) {
+	storyOfBothDatings(t, 3, func(s *stage) {
+		s.writeAfterAnOutage(guests(1, gap))
+		s.gateways = append(s.gateways, gateway{"signer", 0, nil})
+		s.setClocks(0)
+		if s.runFor(3 * time.Second); !s.held.hasClocks {
+			s.recover()
+			s.expect(s.ledgerLead() > gap/2, "a deadline within the outage stays passed")
+			return
+		}
+		s.expectVerdict(gap/2, 0, isUndecided)
+		s.expect(slices.Equal(s.node(2).Health(time.Second).Clock.FastMembers, []string{"guest0"}), "a node names the member")
+		s.gateways[0].skew = year
+		s.runFor(2 * time.Second)
+		s.expectVerdict(gap+time.Hour, 0, isOpen) // alone, it counts no further than the log's dates
+	})
 }
 
 func TestRightMembersStopASlowSignerWhileLedgerTimeStands(t *testing.T) {

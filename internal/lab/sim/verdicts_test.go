@@ -108,8 +108,8 @@ func TestADeadlineWithinAGapPassesOnlyIfNoTwoMembersContradictThat(t *testing.T)
 					s.expectDate(0)
 					s.expectLedgerTime(0)
 				}
-				// Two members that stay fast look the same as two that are right, against voters that have fallen back.
-				if fast := slices.DeleteFunc(slices.Clone(s.gateways), func(g gateway) bool { return g.skew == 0 }); len(fast) >= 2 {
+				// A member that stays fast looks the same as one that is right, against voters that have fallen back.
+				if fast := slices.DeleteFunc(slices.Clone(s.gateways), func(g gateway) bool { return g.skew == 0 }); len(fast) > 0 {
 					s.expectVerdict(gap/2+time.Minute, 0, isUndecided)
 					for i := range s.gateways {
 						s.gateways[i].skew = 0
@@ -397,10 +397,11 @@ func TestASignerAndAllVotersAreFastTogether(t *testing.T) {
 	}
 }
 
-// The nodes get the same messages as when fast voters have been set right, and one member has not. This verdict is then right.
+// The nodes get the same messages as when fast voters and members have all been set right. This verdict is then right.
 func TestASignerAndAllVotersFallBackTogether(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.writeAfterAnOutage(guests(1, gap))
+		s.gateways = guests(1, 0)
 		s.setClocks(0)
 		s.runFor(3 * time.Second)
 		known.Bug(t, "signer-and-voters-wrong-together", func() error {

@@ -84,19 +84,23 @@ func (m *memberClocks) bearOut(opponents int) (latest, unopposed entry.Time) {
 	return offsets[len(offsets)-1], offsets[opponents-1]
 }
 
-// reachedByTwo returns the latest offset that two members have reached, or 0.
-func (m *memberClocks) reachedByTwo() entry.Time {
-	offsets := slices.Sorted(maps.Values(m.offsets(laterOf)))
-	if len(offsets) < 2 {
-		return 0
-	}
-	return offsets[len(offsets)-2]
+// reached returns the latest offsets that one member and that two have reached, or 0.
+func (m *memberClocks) reached() (byOne, byTwo entry.Time) {
+	offsets := append([]entry.Time{0, 0}, slices.Sorted(maps.Values(m.offsets(laterOf)))...)
+	return offsets[len(offsets)-1], offsets[len(offsets)-2]
 }
 
 // behind returns the members whose clocks have not reached an offset.
 func (m *memberClocks) behind(offset entry.Time) []string {
 	offsets := m.offsets(earlierOf)
 	maps.DeleteFunc(offsets, func(_ string, own entry.Time) bool { return own >= offset })
+	return slices.Sorted(maps.Keys(offsets))
+}
+
+// past returns the members whose clocks are past an offset.
+func (m *memberClocks) past(offset entry.Time) []string {
+	offsets := m.offsets(laterOf)
+	maps.DeleteFunc(offsets, func(_ string, own entry.Time) bool { return own <= offset })
 	return slices.Sorted(maps.Keys(offsets))
 }
 

@@ -100,8 +100,8 @@ type timekeeper struct {
 	differsUntil                 time.Duration // until then, the last clock entry stands although it says other than low and high
 	hold                         bool          // the next clock entry should hold ledger time back
 	wanted                       entry.Time    // no offset: the ledger time that deadlines have called for during a hold
-	disputed                     entry.Time    // what two members' clocks had reached, which is costly to find for each request
-	disputedUntil                time.Duration // until then, that stands
+	byOne, byTwo                 entry.Time    // what so many members' clocks had reached, which is costly to find for each request
+	disputedUntil                time.Duration // until then, those stand
 }
 
 func (t *timekeeper) compareClocks(bool) {
@@ -239,20 +239,25 @@ func (c *Core) High() entry.Time {
 	return max(c.clock.timeOf(t.high), c.Disputed())
 }
 
-// Disputed returns the time before which two members' clocks keep deadlines from being open, against the voters'. It is normally 0.
-func (c *Core) Disputed() entry.Time {
+// Disputed returns the time before which members' clocks keep deadlines from being open, against the voters'. It is normally 0.
+// One member is enough where the voters have clearly fallen back, but only as far as the log's dates may have come.
+func (c *Core) Disputed() (disputed entry.Time) {
 	t, k := &c.keeper, &c.clock
 	limit := t.disputable()
 	if limit == 0 || !t.informed() {
 		return 0
 	}
 	if k.now >= t.disputedUntil || t.disputedUntil-t.timing.Heartbeat < t.informedSince+hearMembersFor {
-		t.disputed, t.disputedUntil = t.members.reachedByTwo(), k.now+t.timing.Heartbeat
+		t.byOne, t.byTwo = t.members.reached()
+		t.disputedUntil = k.now + t.timing.Heartbeat
 	}
-	if between(t.high, t.disputed) <= governance.ClockGrace {
-		return 0
+	if between(t.high, t.byTwo) > governance.ClockGrace {
+		disputed = min(limit, k.timeOf(t.byTwo))
 	}
-	return min(limit, k.timeOf(t.disputed))
+	if between(t.high, t.byOne) > governance.ClockGrace && limit == entry.MaxClock {
+		disputed = max(disputed, min(t.log.Clocks().LatestDate(t.log.Time()), k.timeOf(t.byOne)))
+	}
+	return disputed
 }
 
 // disputable returns how far the members' clocks count against slower voters, or 0. They count as far as the log's dates may have
@@ -291,6 +296,7 @@ type ClockHealth struct {
 	Off         time.Duration // how far its clock is ahead of most voters' or, if negative, behind them
 	Held        time.Duration // how far ledger time is held behind the voters' clocks
 	SlowMembers []string      // during a hold, those whose clocks are far behind the voters'
+	FastMembers []string      // those whose clocks dispute deadlines
 	LedgerAhead time.Duration // how far ledger time is ahead of its clock
 
 	// Under version 5.
@@ -315,6 +321,9 @@ func (t *timekeeper) clockHealth(bool) (h ClockHealth) {
 func (c *Core) clockHealth() ClockHealth {
 	h := c.dating().clockHealth(c.leading == nil && c.leader() != "")
 	h.Jump = c.clock.wall.pendingJump()
+	if c.Disputed() != 0 {
+		h.FastMembers = c.members.past(c.keeper.high.Add(governance.ClockGrace))
+	}
 	if ahead := between(c.clock.reading.Wall, c.log.Time()); ahead > c.timing.MaxAhead {
 		h.LedgerAhead = ahead
 	}
