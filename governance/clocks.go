@@ -36,6 +36,8 @@ type Clocks struct {
 	Resets uint64 `json:"resets,omitempty"`
 	// Peak is the LatestDate before this entry.
 	Peak entry.Time `json:"peak,omitempty"`
+	// Standing is like Peak, but leaves out the dates before the last reset.
+	Standing entry.Time `json:"standing,omitempty"`
 	// Floor is the ledger time that the last recovery order set, or else the last under version 5. No reset goes past it,
 	// so that dates still tell the histories apart, and what was refused as too late stays so.
 	Floor entry.Time `json:"floor,omitempty"`
@@ -111,7 +113,9 @@ func ApplyClocks(tx rules.Txn, r *Roster, last *Clocks, position, term uint64, l
 		return nil, 0, fmt.Errorf("the reading of %s is not signed by it for term %d", e.Readings[i].Node, term)
 	}
 	c := Clocks{Position: position, Term: term, Low: low, High: high, Held: e.Held, Resets: r.TimeResets, Peak: last.LatestDate(ledgerTime), Floor: last.Floor}
-	if r.TimeResets != last.Resets && ledgerTime > high.Add(DateSlack) {
+	if r.TimeResets == last.Resets {
+		c.Standing = last.LatestStandingDate(ledgerTime)
+	} else if ledgerTime > high.Add(DateSlack) {
 		ledgerTime = max(high, c.Floor)
 	}
 	return c.store(tx), ledgerTime, nil
@@ -134,10 +138,15 @@ func (c *Clocks) AfterOrder(tx rules.Txn, at entry.Time) *Clocks {
 
 // LatestDate returns a time after which no entry so far is dated.
 func (c *Clocks) LatestDate(ledgerTime entry.Time) entry.Time {
+	return max(c.LatestStandingDate(ledgerTime), c.Peak)
+}
+
+// LatestStandingDate is LatestDate for the entries since the last vote to take time back.
+func (c *Clocks) LatestStandingDate(ledgerTime entry.Time) entry.Time {
 	if c.Held {
 		_, ledgerTime = c.Dates(ledgerTime)
 	}
-	return max(ledgerTime, c.Peak)
+	return max(ledgerTime, c.Standing)
 }
 
 // Dates returns the earliest and the latest date of the next write. A root entry may have any from ledger time to the latest.

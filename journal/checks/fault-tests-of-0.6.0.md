@@ -41,7 +41,7 @@ The story of two right members against all other clocks stays under both version
 | The judge's excuse for `clocks-disagree` | Such a denial passes within 2 s of a `wrong-start` fault. | No old scenario has that fault, and a planted denial without it is caught. During the fault it does not check that the event has a deadline. |
 | The judge's dates | They may fall while the log says that time is held, and be ahead in a run with `wrong-start`. | Needed. The judge believes the log's word that there is a hold. |
 | `TestWithStrays` | It is new, and got an excuse after four seeds failed. | The excuse needs a log with no clock entry and a fence that outran ledger time, and has a ceiling on its count. Nobody has shown that 0.5.0 fails those stories, and one seed was not traced. |
-| `call-cancelled-before-version-5` | The expected failure asked the rules, and the new test asks the SDK. | A program that builds its own write is not stopped. Its line has left the known issues. |
+| `call-cancelled-before-version-5` | The expected failure asked the rules, and the new test asks the SDK. | A program that builds its own write is not stopped. That has since got an expected failure and its line again. |
 | Scripts `rcv8-lost-pack-strands-earlier-packs`, `op8-feed-past-loss-never-agrees`, `rcv8-replaced-orders-tail-spoils-bucket` and `cli8-list-feed-refused-after-recovery` | Their replacements start no real nodes. | CI now runs those, and never ran the scripts. |
 | `TestADeadlineWithinAGap…`, which is new | After fast voters are set right, it accepts "undecided" while two members stay fast. | Needed for the first fix above. It demands "open" once they are set. |
 | `trade`'s exhaustive explorer | It keeps to version 5. | Version 6 has only random laws and stories. |

@@ -44,17 +44,21 @@ A hold leaves lapses unrecorded, so they [came open again](../bugs/consensus/hel
 
 - Calling nothing open before the log's latest date needs no members. But after fast voters are set right, every deadline would wait for as long as they had been fast, with all clocks right.
 - Letting two members dispute at any time would also cover voters that start slow after an outage. But two members, or one dishonest node, could then stop every credit and every vote of a sound network.
-- Letting one member dispute gives that power to a single member, for a year after the voters were a year fast.
+- Letting one member dispute without bound would give a single fast machine every deadline.
 
 The cost is that two fast members, or a dishonest node, have that power once half of the voters have been fast and are set right. It lasts for as long as those were ahead, and no vote ends it.
 During a hold they can delay the deadlines of the next 5 minutes.
 
+Release 0.5.0 was also right with only one right member. So one is enough once the voters are over 5 minutes behind the log's dates, as far as those dates go, and until a vote takes time back.
+After fast voters are set right, one machine that stays fast thus holds those deadlines up, votes included, until it is set or has been gone for 10 minutes. `status` names its member. A dishonest node had that power already.
+
 ## What else is worse than in 0.5.0
 
 - While half of the voters are fast, writes have fast dates, even beside right members. The receipt has the signer's clock too, and `--max-age` goes by that.
+- A late take is ["not now", and no refusal](../bugs/consensus/refusal-undone-with-a-leap.md).
 - In an odd set's bare majority, one wrong clock makes the deadlines within its error wait. If it is over 5 minutes slow, dates stand still.
 - If the voters and the signer are a year fast, and no right member is connected, a deadline passes at once. Release 0.5.0 first took no writes for 25 minutes, also after a real outage. A vote now undoes the harm.
-- If the voters and a signer fall back during a hold, and fewer than two right members are connected, a lapse that no call has recorded is open again. Release 0.5.0 had made it final, also when the voters had been fast.
+- If the voters and a signer fall back during a hold, and no right member is connected, a lapse that no call has recorded is open again. Release 0.5.0 had made it final, also when the voters had been fast.
 - During a hold a root entry proves no present time. A client whose clock is over 10 minutes slow, and that reaches only one untrusted node, cannot write until the hold ends.
 - A recovery order is dated after every write that it keeps, since verifiers call later dates void. If fast clocks have left such dates, the order [names its ledger time apart](../bugs/recovery/recovery-carries-time-ahead.md), and void entries up to its date are not told by their dates.
 
@@ -69,11 +73,28 @@ Right members narrow that. These stories are left, each with a twin in which the
 |---|---|---|
 | Voters and signer start a year fast, and no right member is connected. | The ledger was off for a year, and all clocks are right. | Nothing waits. Release 0.5.0 waited 25 minutes in both. |
 | They fall back during a hold, and no right member is connected. | They were fast, and have been set right. | Nothing waits. Release 0.5.0 was right in the story, and wrong in the twin. |
-| Either way they are wrong, against one right member. | That member alone is wrong. | One member holds up no other, except for an hour after a jump of over a day. |
+| They are fast, against one right member. Or they fall back by under 5 minutes. | That member alone is wrong. | One member holds up no other, except for an hour after a jump of over a day. |
 | They start slow after an outage, against two right members. | There was no outage, and two members are fast or one node lies. | Those cannot stop a sound network. Release 0.5.0 is wrong in this story too. |
 
 The simulator tells an outage as a step of every right clock, so each pair is one run there: compare `TestASignerAndAllVotersAreFastTogether` with `TestWithRightClocksNothingWaitsAfterAnOutage`.
-In the first two rows no rule can do better without a wait for right clocks. The last two are choices, since a rule could buy those verdicts with the others' time.
+The last two rows are choices, since a rule could buy those verdicts with the others' time. In the third, 0.5.0 leapt too when we set one right member against one fast signer. We did not compare every way of connecting them.
+
+### A second reading
+
+A model that did not write this design checked the first two rows against two demands. **A:** no story gets a wrong verdict that 0.5.0 gets right. **B:** with right clocks nothing waits, after an outage of any length.
+What a node answers follows from its disk, its clocks and its messages. True time is none of those, so two stories that agree in all three get the same answers at the same moments.
+
+**Row 1 is beyond any design.** Stop every machine. In the story they start a minute later, with all clocks a year fast, and in the twin a year later, with all clocks right. The same signer asks about a deadline that is half a year past the stop.
+B demands "passed" in the twin within 2 s. So the story gets "passed", which is wrong. Release 0.5.0 gives no answer for 25 minutes, and is right if the clocks are set by then. So A and B contradict each other, for every gap after which 0.5.0 waits over 2 s.
+A monotonic clock does not help, since it stands in a machine that is off or frozen. An outside time service is one more clock, which is wrong in the story or out of reach in both.
+
+**Row 2 depends on what B means.** In the story a real outage ends, writes go on, and then every connected clock falls back to before it. In the twin there was no outage, and all those clocks were fast and have been set right. A deadline within the gap has passed in the story, and is open in the twin.
+
+- If B covers clocks that are right *now*, it demands "open" in the twin. The story then gets "open", where 0.5.0 rightly says "passed", so no design keeps both. The manual ("Set the wrong clocks. Nothing else is needed") and `TestNothingWaitsOnceFastVotersAndMembersAreSet` promise this.
+- If B covers only clocks that have *always* been right, the twin may wait, and a design exists. A clock entry would record how far the members have borne a hold's dates out, and no earlier deadline would be open until a vote.
+  But one bad time server that all share would then stop every offer and credit within its error until the members have voted, though all clocks are right again. We kept the first meaning, and did not build this.
+
+So A is broken in rows 1 and 2, where every clock that a node can hear is wrong in the same way. In row 3 it is also broken for a deadline within the last 5 minutes before a small fall back during a hold.
 
 ## Options that the study rejected
 

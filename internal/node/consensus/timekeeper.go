@@ -240,7 +240,7 @@ func (c *Core) High() entry.Time {
 }
 
 // Disputed returns the time before which members' clocks keep deadlines from being open, against the voters'. It is normally 0.
-// One member is enough where the voters have clearly fallen back, but only as far as the log's dates may have come.
+// One member is enough where the voters have clearly fallen back, but only as far as the log's dates may have come, and until a vote.
 func (c *Core) Disputed() (disputed entry.Time) {
 	t, k := &c.keeper, &c.clock
 	limit := t.disputable()
@@ -254,8 +254,9 @@ func (c *Core) Disputed() (disputed entry.Time) {
 	if between(t.high, t.byTwo) > governance.ClockGrace {
 		disputed = min(limit, k.timeOf(t.byTwo))
 	}
-	if between(t.high, t.byOne) > governance.ClockGrace && limit == entry.MaxClock {
-		disputed = max(disputed, min(t.log.Clocks().LatestDate(t.log.Time()), k.timeOf(t.byOne)))
+	dated := t.log.Clocks().LatestStandingDate(t.log.Time())
+	if between(t.high, t.byOne) > governance.ClockGrace && between(k.timeOf(t.high), dated) > governance.DateSlack+governance.ClockGrace {
+		disputed = max(disputed, min(dated, k.timeOf(t.byOne)))
 	}
 	return disputed
 }

@@ -11,6 +11,9 @@
 **Not chosen.** The design study had each node scan the old filings into an index, by which the leader would object. That also binds a program which builds its own writes. But it needs a scan at every start or a migration,
 and a second source of such rows while version 4 is in force. Such a program names the bill's new version itself, and so asks for a new write.
 
+**What remains** is the known issue `call-cancelled-before-version-5`: the voters do not stop such a program. `apply` cannot, since a write reads only rows that it can name, and an old filing's key is a hash over the versions of up to all its bills.
+A leader could, but trying earlier versions has no bound, and a scan after each start would hold these writes up for as long as the member has instructions. It takes a stored index, with a migration of every data folder. That is not built.
+
 **Cost.** On those ledgers a certification with a reference takes one more read, and the bill's history if the member has filings.
 
-**Test.** `TestACallThatWasCancelledBeforeVersion5StaysSo`, on real nodes. It replaces an expected failure that asked the rules alone.
+**Test.** `TestACallThatWasCancelledBeforeVersion5StaysSo`, on real nodes. Its raw writes are an expected failure.
