@@ -442,7 +442,7 @@ for (const [keys, signer, opener, payer] of [["one key", withOneKey, "bank1", "b
   test(`with ${keys}, an issuer repays the confirmer that has reimbursed first`, async () => {
     const [id, bill] = [`${opener}/OWED-${tag}`, issue(`OWED-${tag}-1`, "shipper2")];
     const opens = await signer(opener);
-    await opens("#work", "Issue a credit", { "The credit's terms": sample("credit.txt"), Number: `OWED-${tag}`, Beneficiary: "shipper2", Nominated: "bank5", Confirming: "bank2", "Last day": "2099-04-30" });
+    await opens("#work", "Issue a credit", { "The credit's terms": sample("credit.txt"), Number: `OWED-${tag}`, Beneficiary: "shipper2", Nominated: "bank5", "Bank that is asked to confirm": "bank2", "Last day": "2099-04-30" });
     network.as("bank2", "credit", "confirm", id);
     network.as("shipper2", "credit", "present", id, "--bill", bill, "--percent", "100");
     network.as("bank5", "credit", "honour", id);
