@@ -116,6 +116,7 @@ func (w *world) askVerdict(p *process, due, skew time.Duration) verdict {
 
 // checkVerdict holds a leader to the promise: a verdict is wrong only if the signer's clock and half of the voters' have been.
 func (w *world) checkVerdict(p *process, due, skew time.Duration) {
+	due = due.Truncate(ms) // as the deadline in the write is
 	v := w.askVerdict(p, due, skew)
 	w.count("deadlines " + string(v))
 	switch {
