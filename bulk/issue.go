@@ -24,12 +24,19 @@ func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep fu
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
 		keep := limited(keep)
-		ordered.Map(items, window, func(item *Item) *Item {
-			if item.issue(ctx, c, keep, options); errors.Is(item.Err, context.DeadlineExceeded) {
-				giveUp() // the network is down, and the rest need not each wait as long
-			}
-			return item
-		})(yield)
+		issueAll := func(items iter.Seq[*Item]) iter.Seq[*Item] {
+			return ordered.Map(items, window, func(item *Item) *Item {
+				if item.issue(ctx, c, keep, options); errors.Is(item.Err, context.DeadlineExceeded) {
+					giveUp() // the network is down, and the rest need not each wait as long
+				}
+				return item
+			})
+		}
+		if c.Seals() {
+			shuffled(items, issueAll)(yield)
+		} else {
+			issueAll(items)(yield)
+		}
 	}
 }
 

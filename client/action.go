@@ -44,14 +44,21 @@ type Action struct {
 	PossessionOnly bool
 	// KeepsNumber lets a bill that has been paid for be made void: it will be issued again only under its own number.
 	KeepsNumber bool
+	// EvenIfUnreadable is as the option of that name says.
+	EvenIfUnreadable bool
+	// GrantTo makes a note one that gives a sealed document's key to a member; see Client.Grant.
+	GrantTo string
+
+	drewRef bool // the client has picked Ref in this very call
 }
 
 // Done is an action that has been saved.
 type Done struct {
 	*Saved
-	Event trade.Event // with every blank filled
-	Void  bool        // an issue that had been saved before, and whose bill has been voided or replaced since
-	Late  bool        // an event of a drawing that was presented after its credit's expiry
+	Event trade.Event // with every blank filled; of a sealed document, as it has been opened
+	Sealed
+	Void bool // an issue that had been saved before, and whose bill has been voided or replaced since
+	Late bool // an event of a drawing that was presented after its credit's expiry
 	// File is what the event commits to: the action's, or the transport document inside an issuance request.
 	File *document.Document
 	// Issues has, for a replacement that came with its files, each new bill as if it had been issued alone. Their receipts hold the salts.

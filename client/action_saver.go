@@ -16,6 +16,7 @@ import (
 // It knows nothing of nodes, retries or receipts.
 type actionSaver struct {
 	ledger   actionLedger
+	keys     *actionKeys // which is the ledger too
 	timeline timelineReader
 	profile  *Profile
 	disk     profileDisk
@@ -40,31 +41,41 @@ type actionLedger interface {
 }
 
 func (*wholeCall) actions(c *Client) actionSaver {
-	return actionSaver{ledger: c, timeline: c.timeline(), profile: c.profile, disk: c.disk}
+	keys := &actionKeys{Client: c, sealer: c.sealer()}
+	return actionSaver{ledger: keys, keys: keys, timeline: c.timeline(), profile: c.profile, disk: c.disk}
 }
 
 func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {
-	id, err := s.normalize(a)
-	if err == nil {
-		return s.doNormalized(ctx, a, id)
+	id, unfit := s.normalize(a)
+	if unfit != nil && !errors.Is(unfit, ErrUnfit) {
+		return nil, refusedFor(unfit)
 	}
-	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already, or is filed.
+	return s.keys.through(ctx, a, id, func(a *Action, id string) (*Done, error) {
+		if unfit == nil {
+			return s.doNormalized(ctx, a, id)
+		}
+		// The objection stands, unless this very write may be saved already, or is filed.
 		if repeats, unknown := s.mayRepeatIssue(ctx, a, id); unknown != nil {
 			return nil, unread(a, unknown)
 		} else if repeats {
 			if done, err := s.doNormalized(ctx, a, id); !endedBy(err, trade.RuleConflict) {
 				return done, err
 			}
-		} else if filed := s.checkFiledIssue(ctx, a, id, err); filed != nil {
+		} else if filed := s.checkFiledIssue(ctx, a, id, unfit); filed != nil {
 			return nil, unread(a, filed)
 		}
-	}
-	return nil, &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: err.Error(), objection: err}
+		return nil, refusedFor(unfit)
+	})
+}
+
+// refusedFor is the client's own refusal of an action.
+func refusedFor(objection error) *Error {
+	return &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: objection.Error(), objection: objection}
 }
 
 func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ *Done, err error) {
-	isNew := a.Ref == "" && !a.HasVersion
-	if isNew && trade.NamesRef(a.Op) {
+	isNew := a.Ref == "" && !a.HasVersion || a.drewRef
+	if isNew && trade.NamesRef(a.Op) && !a.drewRef {
 		a.Ref = rand.Text()
 	}
 	done := &Done{Event: a.Event}
@@ -103,6 +114,9 @@ func (s actionSaver) doNormalized(ctx context.Context, a *Action, id string) (_ 
 // send writes e, after noting in a what has been picked.
 func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, error) {
 	a.Ref, a.Version, a.HasVersion, a.Drawing = e.Ref, e.Version, e.Ref == "", e.Drawing
+	if e.Version != 0 { // Only a first issue has one.
+		e.Label = trade.Label{}
+	}
 	write := e.Write()
 	if _, err := trade.ParseEvent(write); err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
@@ -151,7 +165,7 @@ func (s actionSaver) normalize(a *Action) (id string, err error) {
 	switch {
 	case a.Ref != "" && a.HasVersion:
 		return "", errBothBases
-	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
+	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op) && a.GrantTo == "":
 		return "", errNoFile
 	case a.File != nil && a.File.Parts != nil && a.Op != trade.OpPresent && a.Op != trade.OpApprove && a.Op != trade.OpReplace:
 		return "", document.ErrSeveral

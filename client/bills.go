@@ -18,17 +18,23 @@ type Bill struct {
 	Lapsed bool `json:"offer_lapsed,omitempty"` // its offer is over by ledger time, and locks nothing
 	// ClocksDisagree says that this machine's clock, the voters' or a member's contradict Lapsed.
 	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
+	Sealed
 }
 
 // Bill reads a bill. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) {
+	return readOpened(ctx, c, read, trade.KindBill, id, func(id string) (*Bill, error) { return c.savedBill(ctx, read, id) }, openBill)
+}
+
+// savedBill is Bill as the ledger has it, by the ledger's id.
+func (c *Client) savedBill(ctx context.Context, read Read, id string) (*Bill, error) {
 	return withLapses(ctx, c, read, func(l *lapses) (*Bill, error) {
 		bill, at, err := getDocument(ctx, c, read, trade.KindBill, id, trade.DecodeBill)
 		if err != nil {
 			return nil, err
 		}
 		l.now = at.Time
-		return &Bill{at.Position, bill, l.offer(&bill.Offer), l.disagreeOnOffer(&bill.Offer)}, nil
+		return &Bill{at.Position, bill, l.offer(&bill.Offer), l.disagreeOnOffer(&bill.Offer), Sealed{}}, nil
 	})
 }
 

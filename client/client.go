@@ -28,6 +28,7 @@ import (
 	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -81,6 +82,8 @@ type Options struct {
 	Order *receipt.Trust
 	// Recovered is called when the open client has taken up a recovery order that was installed in its profile.
 	Recovered func(Recovery)
+	// Seeds open sealed documents, besides those in the profile's file. They are for a program that keeps its secrets elsewhere.
+	Seeds *sealing.Seeds
 	// Dial replaces the TCP dialer, which follows HTTPS_PROXY and NO_PROXY. node is empty for a seed address.
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 }
@@ -101,6 +104,11 @@ type Client struct {
 	stranded   error // why the writer key is not the credential: see replaceLostCredential
 	order      atomic.Pointer[receipt.Trust]
 	opened     time.Time
+
+	keyring      atomic.Pointer[sealing.Keyring] // nil if there are no seeds
+	sealing      atomic.Pointer[sealer]
+	loadingSeeds sync.Mutex
+	loadedSeeds  []byte
 
 	handshakeTurn chan struct{} // full while the credential signs for one; see handshakeKey
 
@@ -179,6 +187,9 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	}
 	cache, err := onDisk(c.life, c.disk, func() ([]byte, error) { return profile.readCache(), nil })
 	if err != nil {
+		return nil, err
+	}
+	if _, err := onDisk(c.life, c.disk, func() (any, error) { return nil, c.loadSeeds() }); err != nil {
 		return nil, err
 	}
 	c.order.Store(trust)

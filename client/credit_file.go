@@ -35,8 +35,7 @@ func (s actionSaver) fillCreditIssue(ctx context.Context, a *Action, e *trade.Ev
 
 // fillAmendmentFromFile is fillAmendment for an action whose file is an MT707, or an MT700 that restates the credit.
 func (s actionSaver) fillAmendmentFromFile(ctx context.Context, a *Action, e *trade.Event, credit *Credit) error {
-	_, number, _ := strings.Cut(credit.ID, "/")
-	given := document.Amendment{Number: number, Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance, Currency: a.Amount.Currency, InPercent: a.Amount.InPercent}
+	given := document.Amendment{Number: s.keys.numberOf(trade.KindCredit, credit.ID), Expiry: a.Expiry, Amount: a.Amount.New, Original: a.Amount.Original, Tolerance: a.Amount.Tolerance, Currency: a.Amount.Currency, InPercent: a.Amount.InPercent}
 	past, err := s.timeline.termsAt(ctx, credit, e.Version)
 	switch {
 	case isLost(err) && credit.hasTermsOf(e.Version):
@@ -145,7 +144,7 @@ func (s actionSaver) takeTerms(ctx context.Context, a *Action, e *trade.Event, t
 		}
 	}
 	if objection != nil {
-		return &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: objection.Error(), objection: objection}
+		return refusedFor(objection)
 	}
 	e.Expiry, e.Cap = terms.Expiry, terms.Cap
 	return nil

@@ -15,17 +15,23 @@ type Credit struct {
 	// ClocksDisagree says that this machine's clock, the voters' or a member's contradict Expired.
 	ClocksDisagree bool `json:"clocks_disagree,omitempty"`
 	trade.Credit
+	Sealed
 }
 
 // Credit reads a credit. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Credit(ctx context.Context, read Read, id string) (*Credit, error) {
+	return readOpened(ctx, c, read, trade.KindCredit, id, func(id string) (*Credit, error) { return c.savedCredit(ctx, read, id) }, openCredit)
+}
+
+// savedCredit is Credit as the ledger has it, by the ledger's id.
+func (c *Client) savedCredit(ctx context.Context, read Read, id string) (*Credit, error) {
 	return withLapses(ctx, c, read, func(l *lapses) (*Credit, error) {
 		credit, at, err := getDocument(ctx, c, read, trade.KindCredit, id, trade.DecodeCredit)
 		if err != nil {
 			return nil, err
 		}
 		l.now = at.Time
-		return &Credit{at.Position, l.isPast(credit.Expiry), l.disagree(credit.Expiry), credit}, nil
+		return &Credit{at.Position, l.isPast(credit.Expiry), l.disagree(credit.Expiry), credit, Sealed{}}, nil
 	})
 }
 

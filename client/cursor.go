@@ -84,7 +84,7 @@ func (c *Client) checkEnd(ctx context.Context, query Query) error {
 	return nil
 }
 
-// Events yields the span's writes, decoded. It ends after an error.
+// Events yields the span's writes, decoded, and opened if they are sealed. It ends after an error.
 func (s *Span) Events() iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		for _, e := range s.Entries {
@@ -95,7 +95,9 @@ func (s *Span) Events() iter.Seq2[Event, error] {
 			if err != nil {
 				err = fmt.Errorf("position %d: %w", e.Position, err)
 			}
-			event.After = s.after[e.Position]
+			if event.After = s.after[e.Position]; s.open != nil && err == nil {
+				event = s.open(event)
+			}
 			if event.markLate(s.late); !yield(event, err) || err != nil {
 				return
 			}

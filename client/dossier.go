@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/rules"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -21,6 +22,8 @@ type DossierParts struct {
 	Ref      string           // for that, such as the reader's nonce; the default is a new one
 	// CertifiedAt, in place of Certify, is the position of a certification that is saved already.
 	CertifiedAt uint64
+	// Key is that of an earlier dossier of a sealed bill. It is used if the profile has not been given the bill's key.
+	Key []byte
 }
 
 // Dossier packs a bill's document with the receipts of its history, and returns what that proves. It does so for a document that
@@ -41,7 +44,10 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	} else if issued.document != file { // The fields around it are left out, so they do no harm.
 		file, d.Document = issued.document, document.TransportText(parts.Document)
 	}
-	bill, _, err := c.billOf(ctx, Read{}, issued)
+	bill, err := c.savedBill(ctx, Read{MinPosition: issued.position}, issued.Document)
+	if err == nil && trade.IsSealed(bill.ID) {
+		err = c.addBillKey(ctx, d, bill, issued, parts.Key)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +57,7 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	if parts.CertifiedAt != 0 {
 		certified, proof, err := c.certificationAt(ctx, parts.CertifiedAt, bill.ID)
 		if err == nil && certified.Version > bill.Version {
-			bill, err = c.Bill(ctx, Read{}, bill.ID)
+			bill, err = c.savedBill(ctx, Read{}, bill.ID)
 		}
 		if err == nil {
 			d.History, err = readHistory(bill, certified.Version)
@@ -81,7 +87,7 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 	}
 	d.Certification = new(dossier.ProofOf(done.Receipt()))
 	if version := done.Event.Claim.Version; d.History == nil || version != bill.Version {
-		if bill, err = c.Bill(ctx, Read{}, bill.ID); err != nil {
+		if bill, err = c.savedBill(ctx, Read{}, bill.ID); err != nil {
 			return nil, nil, savedButUnread(ctx, done.Saved, "the bill", err)
 		}
 		if d.History, err = readHistory(bill, version); ResultOf(err) == WrongCall { // the certification is an earlier call's
@@ -95,6 +101,28 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, savedButUnread(ctx, done.Saved, "a true history", withoutResult(err))
 	}
 	return d, finding, nil
+}
+
+// addBillKey lets the dossier of a sealed bill be opened by its reader.
+func (c *Client) addBillKey(ctx context.Context, d *dossier.Dossier, bill *Bill, issued *provedIssue, given []byte) error {
+	opened, err := c.sealer().document(ctx, Read{}.settled(), sealing.Name{Kind: trade.KindBill, ID: bill.ID})
+	if d.Key = given; opened != nil {
+		d.Key = opened.Key[:]
+	} else if given == nil && err == nil {
+		err = errorf(NotNow, RuleUnreadable, "this profile lacks the key of bill %s, without which nobody could read its dossier: ask a party to grant that", bill.ID)
+	}
+	if err != nil || !issued.Label.IsZero() {
+		return err
+	}
+	marks, err := c.timeline().marks(ctx, Read{}, trade.BillKey(bill.ID), &bill.History, 0, 1)
+	if err != nil {
+		return err
+	}
+	first, err := c.timeline().eventAt(ctx, trade.KindBill, bill.ID, marks[0], false)
+	if err == nil {
+		d.FirstIssue = new(dossier.ProofOf(first.Receipt))
+	}
+	return err
 }
 
 func (c *Client) certificationAt(ctx context.Context, position uint64, bill string) (trade.Claim, *receipt.Receipt, error) {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -72,7 +71,8 @@ func errUnsigned(unsigned *Unsigned) *Error {
 // DraftApproval returns the approval of an instruction that is waiting, for a writer key that is offline to sign. If file
 // is not nil, the instruction's write must commit to it.
 func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32, file *document.Document) (*Draft, error) {
-	in, err := c.Instruction(ctx, Read{}, id)
+	keys := &actionKeys{Client: c, sealer: c.sealer()}
+	in, err := keys.Instruction(ctx, Read{}, id)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,12 @@ func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32,
 	}
 	approved := Done{Event: in.Details, File: file}
 	if approved.Event.Approval = (&trade.Approval{FiledBy: in.FiledBy, ApprovedBy: keyNumber, Version: in.Version}); file != nil {
-		if err := cmp.Or(approved.matchFile(c.profile.SaltSecret), in.checkAgainstFile(file)); err != nil {
+		if err := keys.checkFile(ctx, in, &approved); err != nil {
+			return nil, err
+		}
+	}
+	if approved.Event.NamesSealed() {
+		if approved.Event.Envelope, err = keys.envelope(ctx, &approved.Event); err != nil {
 			return nil, err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// DrawingPage is a run of a credit's drawings, in order of number, as of one position.
+// DrawingPage is a run of a credit's drawings, as of one position. They are in order of number, unless the credit is sealed.
 type DrawingPage struct {
 	Position uint64          `json:"position"`
 	Drawings []trade.Drawing `json:"drawings"`
@@ -20,6 +20,18 @@ type DrawingPage struct {
 
 // Drawings reads at most limit drawings whose numbers come after the given one. A limit of 0 is 1,000.
 func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error) {
+	return readOpened(ctx, c, read, trade.KindCredit, credit, func(credit string) (_ *DrawingPage, err error) {
+		if normal, invalid := trade.NormalizeNumber(after); invalid == nil {
+			if after, err = c.sealer().ledgerDrawing(ctx, read, credit, normal); err != nil {
+				return nil, err
+			}
+		}
+		return c.savedDrawings(ctx, read, credit, after, limit)
+	}, openDrawings)
+}
+
+// savedDrawings is Drawings as the ledger has them.
+func (c *Client) savedDrawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error) {
 	credit, err := trade.NormalizeID(credit)
 	if err == nil && after != "" {
 		after, err = trade.NormalizeNumber(after)

@@ -31,7 +31,10 @@ func (s actionSaver) fillBillsOf(ctx context.Context, e *trade.Event, d *trade.D
 		if err != nil {
 			return badRow(err)
 		}
-		e.Bills, e.Payees, mayBeSaved = d.Bills, slices.Repeat([]string{c.Beneficiary.Customer}, len(d.Bills)), d.Payer == s.actor(e)
+		if e.Payees, err = s.keys.payees(ctx, &c, d.Bills); err != nil {
+			return err
+		}
+		e.Bills, mayBeSaved = d.Bills, d.Payer == s.actor(e)
 	case trade.OpReimburse:
 		if mayBeSaved = slices.Contains(d.ReimbursedBy, s.actor(e)); !e.WithoutBills {
 			e.Bills = d.ForwardedBills()

@@ -99,9 +99,9 @@ func (*wholeCall) keys(c *Client) keyChanger {
 	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil, c.stranded != nil}
 }
 
-// shareNodes gives a new profile this one's recovery order and list of nodes.
+// shareNodes gives a new profile this one's recovery order, seeds and list of nodes.
 func (c *Client) shareNodes(with *Profile) error {
-	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), c.network.writeCache(with))
+	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), inheritSeeds(c.profile.Dir, with.Dir), c.network.writeCache(with))
 }
 
 func (k keyChanger) addProfile(ctx context.Context, dir string) (change KeyChanged, err error) {

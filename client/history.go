@@ -127,7 +127,7 @@ type Query struct {
 	MarkLate bool
 	// States has Span.Events say what state each has left, at the cost of reading the earlier events that the client has not met.
 	States bool
-	// NoKeys leaves Entry.Key 0, and ignores Bytes.
+	// NoKeys leaves Entry.Key 0, opens no sealed document, and ignores Bytes.
 	NoKeys bool
 
 	pin *atomic.Pointer[string] // see Pin
@@ -157,6 +157,7 @@ type Span struct {
 
 	late  map[uint64]bool // by position
 	after map[uint64][]State
+	open  func(Event) Event
 }
 
 // Entries returns one span of the ledger. A member's is selected by a roster that is not behind the session
@@ -221,6 +222,9 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 		err = c.show(ctx, span.Next)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := c.sealer().openSpan(ctx, query, span); err != nil {
 		return nil, err
 	}
 	if query.MarkLate {

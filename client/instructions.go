@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +21,7 @@ type Instruction struct {
 	// FilerRevoked says that the instruction is waiting, but that the key which filed it has been revoked. Nobody can
 	// approve it until a live key renews it. Client.Instruction and Client.Instructions set this.
 	FilerRevoked bool `json:"filer_revoked,omitempty"`
+	Sealed            // of the write's document
 }
 
 // checkFiler needs a roster that is no newer than the instruction, which may have been approved before a later revocation.
@@ -52,6 +52,10 @@ func decodeInstruction(id string, row []byte) (*Instruction, error) {
 
 // Instruction reads an instruction. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Instruction(ctx context.Context, read Read, id string) (*Instruction, error) {
+	return readOpened(ctx, c, read, trade.KindInstruction, id, func(id string) (*Instruction, error) { return c.savedInstruction(ctx, read, id) }, c.sealer().openInstruction)
+}
+
+func (c *Client) savedInstruction(ctx context.Context, read Read, id string) (*Instruction, error) {
 	in, at, err := getDocument(ctx, c, read, trade.KindInstruction, id, decodeInstruction, governance.RosterKey)
 	if err != nil {
 		return nil, err
@@ -143,7 +147,7 @@ func (s actionSaver) approve(ctx context.Context, in *Instruction, done *Done) (
 	}
 	*e = in.Details
 	if e.Approval = approval; done.File != nil {
-		if err := cmp.Or(done.matchFile(s.profile.SaltSecret), in.checkAgainstFile(done.File)); err != nil {
+		if err := s.keys.checkFile(ctx, in, done); err != nil {
 			return err
 		}
 	}

@@ -228,6 +228,9 @@ func (s actionSaver) checkFiledIssue(ctx context.Context, a *Action, id string, 
 	if a.HasVersion {
 		e.Version = a.Version
 	}
+	if e.Version != 0 {
+		e.Label = trade.Label{}
+	}
 	for _, file := range slices.Compact([]*document.Document{a.File, cmp.Or(a.File.Transport, a.File)}) {
 		e.Commitment, _ = file.Commit(s.profile.SaltSecret, id)
 		in, err := s.ledger.Instruction(ctx, Read{}, trade.InstructionID(s.profile.Name, e.FiledBody()))

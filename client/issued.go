@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// Issued reads one page of the bills that a carrier has issued, in every state, in order of number. It takes Member,
+// Issued reads one page of the bills that a carrier has issued, in every state, in order of the ledger's id. It takes Member,
 // After and Limit from the query. A successor's list includes those of the members that it has succeeded, on pages of their own.
 func (c *Client) Issued(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
 	member := cmp.Or(query.Member, c.profile.Name)
@@ -45,7 +45,7 @@ func (c *Client) Issued(ctx context.Context, read Read, query ListQuery) (*ListP
 			page.Items[i].For = []string{issuer}
 		}
 	}
-	return page, nil
+	return c.sealer().openPage(ctx, read, member, page, nil)
 }
 
 func (c *Client) issuedUnder(ctx context.Context, read Read, prefix, after string, limit int) (*ListPage, error) {

@@ -39,20 +39,21 @@ func (q ListQuery) start(member string) ([]byte, error) {
 
 // Item is a bill, credit, drawing or instruction on a list. One of its last four fields is set.
 type Item struct {
-	Kind           trade.Kind     `json:"kind"`
-	ID             string         `json:"id"` // of a drawing, its credit's
-	Summary        string         `json:"summary"`
-	Expired        bool           `json:"expired,omitempty"`         // of a credit, as in Credit
-	Lapsed         bool           `json:"offer_lapsed,omitempty"`    // of a bill, as in Bill
-	ClocksDisagree bool           `json:"clocks_disagree,omitempty"` // on either of those
-	For            []string       `json:"for,omitempty"`             // the members, since succeeded, from whose lists it comes
-	Bill           *trade.Bill    `json:"bill,omitempty"`
-	Credit         *trade.Credit  `json:"credit,omitempty"`
-	Drawing        *trade.Drawing `json:"drawing,omitempty"`
-	Instruction    *Instruction   `json:"instruction,omitempty"`
+	Kind           trade.Kind `json:"kind"`
+	ID             string     `json:"id"` // of a drawing, its credit's
+	Summary        string     `json:"summary"`
+	Expired        bool       `json:"expired,omitempty"`         // of a credit, as in Credit
+	Lapsed         bool       `json:"offer_lapsed,omitempty"`    // of a bill, as in Bill
+	ClocksDisagree bool       `json:"clocks_disagree,omitempty"` // on either of those
+	For            []string   `json:"for,omitempty"`             // the members, since succeeded, from whose lists it comes
+	Sealed
+	Bill        *trade.Bill    `json:"bill,omitempty"`
+	Credit      *trade.Credit  `json:"credit,omitempty"`
+	Drawing     *trade.Drawing `json:"drawing,omitempty"`
+	Instruction *Instruction   `json:"instruction,omitempty"`
 }
 
-// ListPage is a run of a list exactly as it is at Position, in order of kind and id. Paging meets, once,
+// ListPage is a run of a list exactly as it is at Position, in order of kind and of the ledger's id. Paging meets, once,
 // every item that stays on the list throughout. It may miss one that joins between two pages.
 type ListPage struct {
 	Position uint64 `json:"position"`
@@ -62,6 +63,12 @@ type ListPage struct {
 
 // List reads one page of a member's list. A successor's includes those of the members that it has succeeded.
 func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
+	page, err := c.savedList(ctx, read, query)
+	return c.sealer().openPage(ctx, read, cmp.Or(query.Member, c.profile.Name), page, err)
+}
+
+// savedList is List as the ledger has it.
+func (c *Client) savedList(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
 	member := cmp.Or(query.Member, c.profile.Name)
 	after, err := query.start(member)
 	if err != nil {

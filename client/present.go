@@ -46,12 +46,17 @@ func (c *Client) Present(ctx context.Context, credit string, p Presentation, opt
 
 func lacksVersion(b trade.BillVersion) bool { return b.Version == 0 }
 
+// defaultDrawing follows from the reference. A counter would make presentations conflict, where they should commute.
+func defaultDrawing(member, ref string) string {
+	hash := sha256.Sum256([]byte(member + "\x00" + ref))
+	return base32.StdEncoding.EncodeToString(hash[:])[:10]
+}
+
 // present saves a presentation. A caller that gives the reference but not the bills' versions may send the
 // same call again, when the bills have others. So it is refused only if it would be at every version.
 func (s actionSaver) present(ctx context.Context, a *Action, e *trade.Event, isNew bool) (*Saved, error) {
-	if e.Drawing == "" { // a counter would make presentations conflict, where they should commute
-		hash := sha256.Sum256([]byte(s.profile.Name + "\x00" + e.Ref))
-		e.Drawing = base32.StdEncoding.EncodeToString(hash[:])[:10]
+	if e.Drawing == "" {
+		e.Drawing = defaultDrawing(s.profile.Name, e.Ref)
 	}
 	given := slices.Clone(a.Bills)
 	attempt := func() (saved *Saved, err error) {

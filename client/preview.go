@@ -20,6 +20,7 @@ type Preview struct {
 	NeedsApproval bool        `json:"needs_approval"` // it would be filed, and have its effects only once a second key approves it
 	Duplicate     bool        `json:"duplicate"`      // it is saved already, so it would only fetch the receipt
 	Effects       []Effect    `json:"effects"`
+	Sealed
 }
 
 // Effect is a bill, credit, drawing or instruction that a write changes. Before is nil if the write creates it.
@@ -47,7 +48,7 @@ func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Pre
 	if !ok {
 		return nil, errors.Unwrap(err)
 	}
-	return unsent.preview, nil
+	return c.sealer().openPreview(ctx, unsent.preview)
 }
 
 // foretell is Write in a preview. It gives a denial as a node would, so that the action goes on from it as it does in earnest.

@@ -25,10 +25,10 @@ func ReadSaltSecret(dir, member string) ([]byte, error) {
 	return p.SaltSecret, nil
 }
 
-// CopyDirectory tells one profile what another has learnt of the nodes, and gives it any recovery order. Without that a profile
+// CopyDirectory tells one profile what another has learnt of the nodes, and gives it any recovery order and seeds. Without that a profile
 // knows only the addresses in the genesis, which may all be dead. Its clients verify the copy.
 func CopyDirectory(from, to string) error {
-	return errors.Join(inherit(from, to, installed.File), inherit(from, to, cacheFile))
+	return errors.Join(inherit(from, to, installed.File), inherit(from, to, cacheFile), inheritSeeds(from, to))
 }
 
 // inherit copies a file from one profile to another, if the first has it.

@@ -31,7 +31,7 @@ func (c *Client) Purchases(ctx context.Context, read Read) ([]Item, error) {
 	bought := []Item{}
 	for _, seller := range sellers {
 		for query, more := (ListQuery{List: trade.Awaiting, Member: seller, Kind: trade.KindBill}), true; more; more = query.After != "" {
-			page, err := c.List(ctx, read, query)
+			page, err := c.savedList(ctx, read, query)
 			if err != nil {
 				return nil, err
 			}
@@ -51,5 +51,5 @@ func (c *Client) Purchases(ctx context.Context, read Read) ([]Item, error) {
 			query.After = page.Next
 		}
 	}
-	return bought, nil
+	return bought, c.sealer().openItems(ctx, read, c.profile.Name, bought)
 }

@@ -65,14 +65,14 @@ func (c *Client) Order() *receipt.Trust { return c.order.Load() }
 // tendProfile takes up each recovery order that is installed in the profile while the client is open, and keeps the
 // profile's directory and checkpoint up to date. It is no part of the client's background, since a disk that hangs must not hold up Close.
 func (c *Client) tendProfile() {
-	var last os.FileInfo
+	var last, seeds os.FileInfo
 	var seen merkle.Prefix
 	defer close(c.tended)
 	defer func() { c.storeSeen(seen) }()
 	defer c.network.storeDirectory()
 	for c.sleep(orderPoll, nil) {
 		c.network.storeDirectory()
-		seen = c.storeSeen(seen)
+		seen, seeds = c.storeSeen(seen), c.tendSeeds(seeds)
 		file, err := os.Stat(c.profile.path(installed.File))
 		if err != nil || last != nil && os.SameFile(last, file) {
 			continue

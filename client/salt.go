@@ -6,6 +6,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -22,7 +23,8 @@ func (c *Client) SaltedReceipt(ctx context.Context, position uint64, file *docum
 		if done := (Done{Event: event, File: file}); done.matchFile(c.profile.SaltSecret) == nil && done.salt != nil {
 			salted := *proof
 			salted.Salt = done.salt
-			return &salted, &saved.Details, nil
+			s, opened := c.sealer(), new(trade.Event)
+			return &salted, opened, s.open(ctx, Read{}.settled(), inPage, func(view sealing.View) { *opened, _ = s.openDetails(view, saved.Details) })
 		}
 	}
 	return nil, nil, errorf(Refused, RuleWrongDocument, "the write at position %d commits to another document, or was made without this profile's salt secret", position)

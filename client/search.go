@@ -57,6 +57,7 @@ type Match struct {
 	ChangedAt uint64                `json:"changed_at"` // the position of the event that left it so
 	Bill      *trade.BillStanding   `json:"bill,omitempty"`
 	Credit    *trade.CreditStanding `json:"credit,omitempty"`
+	Sealed
 }
 
 // StateCount is how many documents are in one state.
@@ -182,6 +183,7 @@ func (m *Match) show(state *State) {
 	} else {
 		m.ID, m.Summary = m.Credit.ID, m.Credit.Summary()
 	}
+	m.Sealed, m.Summary = state.Sealed, m.Summary+state.Note()
 	if m.State == Elsewhere {
 		m.Summary = "elsewhere, and last seen at position " + strconv.FormatUint(m.ChangedAt, 10) + ": " + m.Summary
 	}

@@ -16,6 +16,7 @@ type State struct {
 	Drawing *trade.DrawingStanding `json:"drawing,omitempty"`
 	// Later says that this is the state after a later event, since the document's past was lost, out of reach or too long to follow.
 	Later bool `json:"later,omitempty"`
+	Sealed
 }
 
 func stateOf(f *trade.Followed) State {

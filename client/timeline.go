@@ -30,10 +30,11 @@ type Event struct {
 	After       []State          `json:"after,omitempty"`   // with Query.States: each bill, credit and drawing of the event, as it has left them
 	Version     uint64           `json:"version,omitempty"` // in a history: the document's, after the event
 	Receipt     *receipt.Receipt `json:"receipt,omitempty"` // in a history; it has been verified
-	Write       entry.Write      `json:"-"`
+	Write       entry.Write      `json:"-"`                 // as the ledger has it
+	Sealed
 }
 
-// Event decodes an entry of kind entry.KindWrite, such as one from a feed.
+// Event decodes an entry of kind entry.KindWrite, such as one from a feed. Unlike Span.Events, it opens nothing that is sealed.
 func (e Entry) Event() (Event, error) {
 	header, body, err := entry.ParseHeader(e.Bytes)
 	if err != nil {
@@ -67,6 +68,11 @@ type HistoryPage struct {
 // History reads at most limit events of a bill, credit or record, after its first skip, each with a
 // verified receipt. A limit of 0 is 1,000, which is also the most.
 func (c *Client) History(ctx context.Context, read Read, kind trade.Kind, id string, skip uint64, limit int) (*HistoryPage, error) {
+	return readOpened(ctx, c, read, kind, id, func(id string) (*HistoryPage, error) { return c.savedHistory(ctx, read, kind, id, skip, limit) }, c.sealer().openHistory)
+}
+
+// savedHistory is History as the ledger has it.
+func (c *Client) savedHistory(ctx context.Context, read Read, kind trade.Kind, id string, skip uint64, limit int) (*HistoryPage, error) {
 	history, at, err := getDocument(ctx, c, read, kind, id, func(normal string, value []byte) (trade.History, error) {
 		id = normal
 		return trade.DecodeHistory(kind, value)

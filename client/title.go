@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -37,12 +38,17 @@ func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *doc
 	if err != nil {
 		return nil, err
 	}
-	if id == "" {
+	if id == "" || asked == bill.SealedID {
 		asked = bill.ID
 	}
-	now := dossier.Moment{Bill: bill.ID, Claim: bill.Claim()}
+	now := dossier.Moment{Bill: bill.ID, Claim: bill.Claim(), Unreadable: bill.Unreadable}
+	if bill.SealedID != "" && !bill.Unreadable {
+		if err := c.checkNumberOf(ctx, read, bill, issued.document); err != nil {
+			return nil, err
+		}
+	}
 	if bill.Lapsed { // That is by clocks. The offer can be taken until the ledger's own time is past it.
-		again, at, err := getDocument(ctx, c, read, trade.KindBill, bill.ID, trade.DecodeBill)
+		again, at, err := getDocument(ctx, c, read, trade.KindBill, issued.Document, trade.DecodeBill)
 		if err != nil {
 			return nil, err
 		}
@@ -56,4 +62,12 @@ func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *doc
 		judgement = judgement.OfWrapper()
 	}
 	return &Title{judgement, state, bill}, nil
+}
+
+// checkNumberOf requires that a sealed bill has its document's number, and that the member knows of no other bill with that.
+func (c *Client) checkNumberOf(ctx context.Context, read Read, bill *Bill, file *document.Document) error {
+	if err := dossier.CheckNumber(bill.ID, file); err != nil {
+		return errorf(Refused, "invalid", "%v", err)
+	}
+	return c.sealer().checkNoTwin(ctx, read, sealing.Name{Kind: trade.KindBill, ID: bill.ID}, bill.SealedID)
 }

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 )
 
 // Format is what a dossier's file calls itself.
@@ -28,12 +29,15 @@ const (
 
 // Dossier is a document with its evidence.
 type Dossier struct {
-	Format        string          `json:"format"`
-	Salt          []byte          `json:"salt"`
-	History       []Proof         `json:"history"`
-	Certification *Proof          `json:"certification,omitempty"`
-	Lineage       receipt.Lineage `json:"lineage"`
-	Document      []byte          `json:"document"`
+	Format        string  `json:"format"`
+	Salt          []byte  `json:"salt"`
+	History       []Proof `json:"history"`
+	Certification *Proof  `json:"certification,omitempty"`
+	// Key opens a sealed bill, for good. FirstIssue has its label, if the history begins with a later issue.
+	Key        []byte          `json:"key,omitempty"`
+	FirstIssue *Proof          `json:"first_issue,omitempty"`
+	Lineage    receipt.Lineage `json:"lineage"`
+	Document   []byte          `json:"document"`
 }
 
 // Proof is a receipt without its lineage, which all those of a dossier share.
@@ -78,6 +82,9 @@ func Parse(file []byte) (*Dossier, error) {
 func (d *Dossier) checkForm() error {
 	if len(d.History) == 0 || len(d.History) > MaxEvents || len(d.Salt) != sha256.Size {
 		return fmt.Errorf("%w: a dossier has 1 to %d events and a salt of %d bytes, and this has %d and %d", receipt.ErrMalformed, MaxEvents, sha256.Size, len(d.History), len(d.Salt))
+	}
+	if len(d.Key) != 0 && len(d.Key) != sealing.KeySize {
+		return fmt.Errorf("%w: the key of a sealed bill has %d bytes, and this has %d", receipt.ErrMalformed, sealing.KeySize, len(d.Key))
 	}
 	return nil
 }

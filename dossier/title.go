@@ -15,7 +15,8 @@ type Verdict string
 // The verdicts. The first that applies is given.
 const (
 	OtherBill   Verdict = "other-bill"
-	NotLive     Verdict = "not-live" // surrendered, ended or never issued
+	NotLive     Verdict = "not-live"   // surrendered, ended or never issued
+	Unreadable  Verdict = "unreadable" // it is sealed, and its number or a party cannot be read
 	Stale       Verdict = "stale"
 	Wrapped     Verdict = "wrapped" // the file holds the bill's document, and nothing proves the rest of it
 	Unconfirmed Verdict = "unconfirmed"
@@ -28,6 +29,7 @@ var (
 	ErrOtherBill   = errors.New("it is not of the bill that you have asked about")
 	ErrOnlyInside  = errors.New(`only the "document" inside it is proved, and anyone may have written its other fields: read and check that document alone`)
 	ErrUnconfirmed = errors.New("nothing shows that it is up to date")
+	ErrUnreadable  = errors.New("the bill is sealed, and its number, holder or endorsee cannot be read")
 	ErrLocked      = errors.New("the bill is not free")
 )
 
@@ -44,7 +46,7 @@ type Judgement struct {
 
 // OfWrapper turns the judgement of a document into that of a file which holds the document among other fields.
 func (j Judgement) OfWrapper() Judgement {
-	if j.Inside = true; j.Verdict != OtherBill && j.Verdict != NotLive && j.Verdict != Stale {
+	if j.Inside = true; j.Verdict != OtherBill && j.Verdict != NotLive && j.Verdict != Unreadable && j.Verdict != Stale {
 		j.Verdict, j.reason = Wrapped, ErrOnlyInside
 	}
 	return j
@@ -63,6 +65,7 @@ type Moment struct {
 	Bill string
 	trade.Claim
 	OfferLapsed bool
+	Unreadable  bool
 	// Unfresh is nil if the moment is shown to be as recent as its reader demands, and otherwise holds ErrStale or ErrUnconfirmed.
 	Unfresh error
 }
@@ -75,12 +78,16 @@ func (m Moment) Judge(asked string) Judgement {
 
 func (m Moment) verdict(asked string) (Verdict, error) {
 	switch lock := m.lock(); {
+	case asked != "" && asked != m.Bill && trade.IsSealed(m.Bill) && !trade.IsSealed(asked) && trade.Issuer(asked) == trade.Issuer(m.Bill):
+		return Unreadable, fmt.Errorf("%w, so nothing shows that %s is %s: ask for a dossier with its key", ErrUnreadable, m.Bill, asked)
 	case asked != "" && asked != m.Bill:
 		return OtherBill, fmt.Errorf("%w: it is of bill %s, and not of %s", ErrOtherBill, m.Bill, asked)
 	case m.Version == 0:
 		return NotLive, fmt.Errorf("%w, or never was: bill %s had not been issued", document.ErrNotLive, m.Bill)
 	case m.State != trade.Active:
 		return NotLive, fmt.Errorf("%w: it was issued as bill %s, but it is %v", document.ErrNotLive, m.Bill, m.State)
+	case m.Unreadable:
+		return Unreadable, fmt.Errorf("%w: %s", ErrUnreadable, m.Summary(m.Bill))
 	case errors.Is(m.Unfresh, ErrStale):
 		return Stale, m.Unfresh
 	case m.Unfresh != nil:

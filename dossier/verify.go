@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -20,6 +21,7 @@ type Finding struct {
 
 	Ledger   entry.ID          `json:"ledger"`
 	Bill     string            `json:"bill"`
+	SealedID string            `json:"sealed_id,omitempty"` // the id that the ledger has, if the bill is sealed
 	Checksum document.Checksum `json:"checksum"`
 	History  []Event           `json:"history"`
 	// Replaces are the bills in whose place it was issued, and ReplacedBy those that have taken its own.
@@ -32,6 +34,8 @@ type Finding struct {
 	Position  uint64     `json:"position"`
 	Certified bool       `json:"certified"`
 	Ref       string     `json:"ref,omitempty"` // of the certification
+
+	events []trade.Event // those of History, as they were saved
 }
 
 // Event is one change of the bill.
@@ -54,13 +58,14 @@ func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), 
 	var f Finding
 	var bill trade.Bill
 	var last *receipt.Proved
+	var file *document.Document
 	for i, proof := range d.History {
 		var err error
 		if last, err = check(d.Receipt(proof)); err != nil {
 			return nil, fmt.Errorf("the receipt for position %d: %w", proof.Position, err)
 		}
 		if i == 0 {
-			if bill.ID, err = f.match(d, last.Write); err != nil {
+			if bill.ID, file, err = f.match(d, last.Write); err != nil {
 				return nil, err
 			}
 		}
@@ -77,7 +82,11 @@ func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), 
 			return nil, fmt.Errorf("%w: %w", ErrHistory, err)
 		}
 	}
-	return &f, f.judge(last, demand)
+	opened, err := d.open(check, &f, file)
+	if err != nil {
+		return nil, err
+	}
+	return &f, f.judge(last, demand, opened)
 }
 
 // Certifies tells whether an entry is the certification of a bill.
@@ -93,11 +102,16 @@ func VerifyCertification(p *receipt.Proved, demand Demand) (*Finding, error) {
 		return nil, fmt.Errorf("%w: it is no dossier and no certification, but a plain receipt, so ask for the file that 'tidewater bill dossier' writes", ErrStale)
 	}
 	f := &Finding{Ledger: p.Ledger, Bill: event.Document, Claim: event.Claim, Time: p.Time, Position: p.Position, Certified: true, Ref: event.Ref}
-	return f, f.judge(p, demand)
+	return f, f.judge(p, demand, nil)
 }
 
-func (f *Finding) judge(last *receipt.Proved, demand Demand) error {
-	f.Judgement = Moment{Bill: f.Bill, Claim: f.Claim, OfferLapsed: f.Offer.HasLapsed(f.Time), Unfresh: demand.shownBy(last)}.Judge(demand.Bill)
+// judge ends a finding. opened is nil unless its bill is sealed, and has been opened.
+func (f *Finding) judge(last *receipt.Proved, demand Demand, opened *sealing.Document) error {
+	readable := f.show(opened)
+	if f.SealedID != "" && demand.Bill == f.SealedID {
+		demand.Bill = f.Bill
+	}
+	f.Judgement = Moment{Bill: f.Bill, Claim: f.Claim, OfferLapsed: f.Offer.HasLapsed(f.Time), Unreadable: !readable, Unfresh: demand.shownBy(last)}.Judge(demand.Bill)
 	return f.Err()
 }
 
@@ -108,7 +122,7 @@ func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {
 	event, _ := trade.ParseEvent(p.Write) // Follow has parsed it
 	f.Ledger, f.Bill, f.Claim, f.Time, f.Position = p.Ledger, bill.ID, bill.Claim(), p.Time, p.Position
 	f.History = append(f.History, Event{p.Position, p.Time, p.Member, trade.Describe(p.Write), event.Approval, bill.Holder})
-	if bill.State == trade.Replaced {
+	if f.events = append(f.events, event); bill.State == trade.Replaced {
 		for _, successor := range event.Issued {
 			f.ReplacedBy = append(f.ReplacedBy, successor.ID)
 		}
@@ -122,20 +136,20 @@ func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {
 
 // match returns the bill as which a write issues the dossier's document. It takes no issuance request for the document
 // inside it, since a sender could put any fields around that.
-func (f *Finding) match(d *Dossier, w entry.Write) (id string, _ error) {
+func (f *Finding) match(d *Dossier, w entry.Write) (id string, _ *document.Document, _ error) {
 	if w.Op != trade.OpIssueBill && w.Op != trade.OpReplace {
-		return "", fmt.Errorf("%w: a document's history has one issue, which comes first, and this is to %s", ErrHistory, trade.Describe(w))
+		return "", nil, fmt.Errorf("%w: a document's history has one issue, which comes first, and this is to %s", ErrHistory, trade.Describe(w))
 	}
 	file, err := document.Parse(d.Document)
 	if err != nil {
-		return "", fmt.Errorf("%w: %w", document.ErrMismatch, err)
+		return "", nil, fmt.Errorf("%w: %w", document.ErrMismatch, err)
 	}
 	issue, matched, err := file.MatchIssue(w, d.Salt)
 	if err == nil && matched != file {
-		return "", document.ErrWrapped
+		return "", nil, document.ErrWrapped
 	}
 	f.Checksum = file.Checksum
-	return issue.Document, err
+	return issue.Document, file, err
 }
 
 // certify takes a certification, which is of a number. That may have passed to another document.

@@ -18,6 +18,18 @@ func (r *Roster) Actor(name string) string {
 	return name
 }
 
+// Heir follows a member's successors to the last. That ends, since only a present member is made a
+// successor, and only one that has left gets one.
+func (r *Roster) Heir(name string) string {
+	for {
+		next := r.Actor(name)
+		if next == name {
+			return name
+		}
+		name = next
+	}
+}
+
 // Predecessors returns the members in whose names a member acts, in order of admission.
 func (r *Roster) Predecessors(successor string) (names []string) {
 	for i := range r.Members {

@@ -24,11 +24,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func dated(s Secret) []Dated { return []Dated{{Secret: s}} }
+
 // keyringOf gives a member a seed for each number, and the same number secret every time.
 func keyringOf(member string, numbers ...byte) *Keyring {
-	secrets := Secrets{Member: member, NumberSecrets: []Secret{{99, member[0]}}}
+	secrets := Secrets{Member: member, NumberSecrets: dated(Secret{99, member[0]})}
 	for _, n := range numbers {
-		secrets.Seeds = append(secrets.Seeds, Secret{n})
+		secrets.Seeds = append(secrets.Seeds, Dated{Secret: Secret{n}})
 	}
 	return NewKeyring(&Seeds{Ledger: ledger, Members: []Secrets{secrets}})
 }
@@ -213,13 +215,17 @@ func TestAParcelOpensOnlyWholeAndForItsRecipient(t *testing.T) {
 	}
 }
 
-func TestAddingSeedsKeepsTheNewestLast(t *testing.T) {
-	for _, c := range [][3][]Secret{{{{1}, {2}}, {{1}}, {{1}, {2}}}, {{{2}}, {{1}, {2}}, {{1}, {2}}}, {{{1}}, {{2}}, {{1}, {2}}}} {
+func TestAnOldSeedNeverBecomesTheNewest(t *testing.T) {
+	old, afterLoss := Draw(nil, 1000), Draw(nil, 2000)
+	for _, c := range [][2][]Dated{{old, afterLoss}, {afterLoss, old}} {
 		s := NewSeeds(ledger)
-		must(0, s.Add(Secrets{Member: "bank1", Seeds: c[0]}, Secrets{Member: "bank1", Seeds: c[1]}))
-		if got := must(ParseSeeds(s.Marshal(), ledger)).Of("bank1").Seeds; !slices.Equal(got, c[2]) {
+		must(0, s.Add(Secrets{Member: "bank1", Seeds: c[0]}, Secrets{Member: "bank1", Seeds: c[1]}, Secrets{Member: "bank1", Seeds: c[0]}))
+		if got := must(ParseSeeds(s.Marshal(), ledger)).Of("bank1").Seeds; !slices.Equal(got, slices.Concat(old, afterLoss)) {
 			t.Errorf("%v and %v give %v", c[0], c[1], got)
 		}
+	}
+	if list := Draw(old, 0); list[1].Drawn <= list[0].Drawn {
+		t.Error("a slow clock draws an older seed")
 	}
 }
 
@@ -260,7 +266,7 @@ func FuzzToken(f *testing.F) {
 
 func FuzzFiles(f *testing.F) {
 	f.Add(must(Parcel{Evidence: []byte("receipt")}.Pack(ledger, "bank1", bank.Newest("bank1").ReadingKey)))
-	f.Add((&Seeds{SeedsFormat, ledger, []Secrets{{"bank1", []Secret{{1}}, []Secret{{2}}}}}).Marshal())
+	f.Add((&Seeds{SeedsFormat, ledger, []Secrets{{"bank1", dated(Secret{1}), dated(Secret{2})}}}).Marshal())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if p, err := bank.Unpack(file); err == nil && string(p.Evidence) != "receipt" {
 			t.Fatalf("it opens as %q", p)

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
@@ -23,12 +24,6 @@ const (
 // Secret is a seed or a number secret.
 type Secret [32]byte
 
-// NewSecret draws one.
-func NewSecret() (s Secret) {
-	_, _ = rand.Read(s[:]) // never fails
-	return s
-}
-
 // MarshalText returns the secret in base64.
 func (s Secret) MarshalText() ([]byte, error) { return base64.StdEncoding.AppendEncode(nil, s[:]), nil }
 
@@ -42,11 +37,27 @@ func (s *Secret) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Dated is a secret with the time at which it was drawn. That keeps an old one, which may have been stolen, from becoming the newest when a backup is added.
+type Dated struct {
+	Secret Secret     `json:"secret"`
+	Drawn  entry.Time `json:"drawn"`
+}
+
+// Draw adds a new secret to a list, as its newest.
+func Draw(list []Dated, now entry.Time) []Dated {
+	added := Dated{Drawn: now}
+	_, _ = rand.Read(added.Secret[:]) // never fails
+	for _, had := range list {
+		added.Drawn = max(added.Drawn, had.Drawn+1)
+	}
+	return append(slices.Clip(list), added)
+}
+
 // Secrets are one member's, oldest first.
 type Secrets struct {
-	Member        string   `json:"member"`
-	Seeds         []Secret `json:"seeds"`
-	NumberSecrets []Secret `json:"number_secrets,omitempty"`
+	Member        string  `json:"member"`
+	Seeds         []Dated `json:"seeds"`
+	NumberSecrets []Dated `json:"number_secrets,omitempty"`
 }
 
 // Seeds is the file in which a profile keeps its member's secrets, and those that other members have handed to it.
@@ -104,15 +115,12 @@ func (s *Seeds) Add(more ...Secrets) error {
 	return nil
 }
 
-// merge keeps the newest last. A list that has all of another is the later one, and has the true order.
-func merge(had, added []Secret) (all []Secret) {
-	if !slices.ContainsFunc(had, func(s Secret) bool { return !slices.Contains(added, s) }) {
-		had = nil
-	}
+func merge(had, added []Dated) (all []Dated) {
 	for _, s := range slices.Concat(had, added) {
-		if len(all) <= MaxSeeds && !slices.Contains(all, s) {
+		if len(all) <= MaxSeeds && !slices.ContainsFunc(all, func(other Dated) bool { return other.Secret == s.Secret }) {
 			all = append(all, s)
 		}
 	}
+	slices.SortStableFunc(all, func(a, b Dated) int { return cmp.Compare(a.Drawn, b.Drawn) })
 	return all
 }

@@ -13,6 +13,8 @@ import (
 type spelling struct {
 	id   func(Name) string
 	text func(of Name, f Field, text string) string
+	// sorts puts lists of bills in the order of their new ids.
+	sorts bool
 }
 
 func (s spelling) parties(of Name, parties ...*trade.Party) {
@@ -27,7 +29,7 @@ func (s spelling) lock(credit, drawing *string) {
 	}
 }
 
-// bills keeps the result in order of id, and each payee with its bill.
+// bills keeps each payee with its bill.
 func (s spelling) bills(bills []trade.BillVersion, payees []string) ([]trade.BillVersion, []string) {
 	type paid struct {
 		trade.BillVersion
@@ -40,7 +42,9 @@ func (s spelling) bills(bills []trade.BillVersion, payees []string) ([]trade.Bil
 			all[i].payee = s.text(of, Customer, payees[i])
 		}
 	}
-	slices.SortStableFunc(all, func(a, b paid) int { return strings.Compare(a.ID, b.ID) })
+	if s.sorts {
+		slices.SortStableFunc(all, func(a, b paid) int { return strings.Compare(a.ID, b.ID) })
+	}
 	bills, payees = slices.Clone(bills), slices.Clone(payees)
 	for i, p := range all {
 		if bills[i] = p.BillVersion; i < len(payees) {

@@ -98,6 +98,11 @@ func StandIn(token string) string {
 // IsStandIn tells whether a text has the form that StandIn gives. No token opens to such a text.
 func IsStandIn(text string) bool { return strings.HasPrefix(text, "~S") && standIn.MatchString(text) }
 
+// NoteFor returns the commitment of a note that grants the document's key to a member. The key that approves the note can so tell to whom.
+func (d *Document) NoteFor(member string) trade.Commitment {
+	return derive(d.tagKey[:], "note", member)
+}
+
 // BlindReference returns a reference for a write on a sealed document whose key the writer lacks. Nobody can open it.
 func BlindReference(secret []byte, kind trade.Kind, id, ref string) string {
 	sum := derive(secret, "blind reference", kind.String(), id, ref)

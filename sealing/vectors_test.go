@@ -63,7 +63,7 @@ func TestTheVectorsAreUpToDate(t *testing.T) {
 		Secrets []Secrets     `json:"secrets"`
 		Issue   []byte        `json:"issue"` // the body of the first label's issue, which grants to bank1
 		Labels  []labelVector `json:"labels"`
-	}{ledger, []Secrets{{"shipper1", []Secret{{1}}, []Secret{{99, 's'}}}, {"bank1", []Secret{{2}}, []Secret{{99, 'b'}}}}, granting(bill, label).Write().Body(), []labelVector{
+	}{ledger, []Secrets{{"shipper1", dated(Secret{1}), dated(Secret{99, 's'})}, {"bank1", dated(Secret{2}), dated(Secret{99, 'b'})}}, granting(bill, label).Write().Body(), []labelVector{
 		vectorOf("a bill", bill, label, bill.Key),
 		vectorOf("a credit", credit, creditLabel, credit.Key),
 		vectorOf("another key", bill, label, other.Key),

@@ -18,6 +18,7 @@ type View func(Name) *Document
 
 func (v View) spelling() spelling {
 	return spelling{
+		sorts: true,
 		id: func(name Name) string {
 			if d := v.find(name); d != nil {
 				return d.ClearID()
@@ -36,6 +37,30 @@ func (v View) spelling() spelling {
 			return StandIn(token)
 		},
 	}
+}
+
+// Or returns a view that asks another for what this one lacks.
+func (v View) Or(other View) View {
+	return func(name Name) *Document {
+		if d := v(name); d != nil {
+			return d
+		}
+		return other(name)
+	}
+}
+
+// Mentioned returns the sealed documents whose keys it takes to open an event.
+func Mentioned(e trade.Event) (names []Name) {
+	spelling{
+		id: func(name Name) string {
+			if trade.IsSealed(name.ID) {
+				names = append(names, name)
+			}
+			return name.ID
+		},
+		text: func(_ Name, _ Field, text string) string { return text },
+	}.event(e)
+	return names
 }
 
 func (v View) find(name Name) *Document {

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -150,13 +151,21 @@ func (s *step) applyReplacement() error {
 	return denial
 }
 
+const oneHolder = "one party must have surrendered all the old bills, and gets all the new"
+
 // endReplaced ends the old bills, and returns all their payments, one for each credit.
 func (s *step) endReplaced() (paid []Payment, denial error) {
+	var holder Party // of the clear ones, which can be compared with each other though the new bills are sealed
 	for _, named := range s.event.Replaced() {
 		b := new(Bill)
 		key, err := s.loadNamedBill(named, b)
 		if err == nil {
 			err = s.changeBill(b)
+		}
+		if err == nil && !IsSealed(b.ID) {
+			if holder = cmp.Or(holder, b.Holder); holder != b.Holder {
+				err = b.refuse(RuleNotHolder, oneHolder)
+			}
 		}
 		if denial = worse(denial, err); err != nil {
 			continue
@@ -210,7 +219,7 @@ func (s *step) replace(b *Bill) error {
 	case !b.holderHasTitle():
 		return b.refuse(RuleNotEndorsee, "a bill is replaced only if the party that surrendered it has the title")
 	case slices.ContainsFunc(e.Issued, func(issued IssuedBill) bool { return !mayBeOne(issued.ID, issued.Holder, b.ID, b.Holder) }):
-		return b.refuse(RuleNotHolder, "one party must have surrendered all the old bills, and gets all the new")
+		return b.refuse(RuleNotHolder, oneHolder)
 	}
 	b.State, b.Returned = Replaced, false
 	return nil

@@ -152,6 +152,7 @@ func TestOneCargoIsPaidForOnceWhicheverDocumentsAreSealed(t *testing.T) {
 			if err := w.apply("shipper2", present(credit, drawing, named(bill))); err == nil {
 				w.play(t, line{"refused already-paid", trade.Issuer(credit), trade.HonourFor(credit, "h", drawing, named(bill), party(seller(bill)))},
 					line{"refused not-party", trade.Issuer(credit), trade.HonourFor(credit, "h", drawing, named(bill), party("shipper2"))},
+					line{"refused not-holder", trade.Issuer(credit), trade.HonourFor(credit, "h", drawing, named(bill), party("shipper2:other"))},
 					line{"refused not-party", trade.Issuer(credit), trade.Honour(credit, "h", drawing, named(bill))},
 					line{saved, "shipper2", trade.Withdraw(credit, "w", drawing, named(bill))})
 			} else if outcome(err) != "refused already-paid" {
@@ -181,6 +182,16 @@ func TestOneCargoIsPaidForOnceWhicheverDocumentsAreSealed(t *testing.T) {
 		w.play(t, line{"refused already-paid", "shipper2", present(first, "2", named(fresh))})
 		paysAgain(second, fresh, "2")
 	}
+}
+
+func TestClearBillsOfTwoCustomersAreNotMergedIntoASealedOne(t *testing.T) {
+	w := newWorld()
+	for _, customer := range []string{"A", "B"} {
+		w.play(t, line{saved, "shipper1", issueBillAs("shipper1/"+customer, 0, "bank1:"+customer)}, line{saved, "bank1", trade.Surrender("shipper1/"+customer, 1, true)})
+	}
+	w.publishNumberKey("shipper1", 1)
+	issued := []trade.IssuedBill{{ID: sealedBill, Holder: party("bank1:token"), Label: labelUnder(1)}}
+	w.play(t, line{"refused not-holder", "shipper1", trade.Replace(append(at("A", 2), at("B", 2)...), issued)})
 }
 
 func TestASealedBillIsPresentedOnlyByTheBeneficiarysMember(t *testing.T) {

@@ -63,19 +63,7 @@ func (s *step) hasLeft(name string) bool {
 
 // oneParty reports whether two members are the same, or one has taken over from the other, or a third
 // from both. A later vote can part them again.
-func (s *step) oneParty(a, b string) bool { return s.heir(a) == s.heir(b) }
-
-// heir follows a member's successors to the last. That ends, since only a present member is made a
-// successor, and only one that has left gets one.
-func (s *step) heir(name string) string {
-	for {
-		next := s.roster.Actor(name)
-		if next == name {
-			return name
-		}
-		name = next
-	}
-}
+func (s *step) oneParty(a, b string) bool { return s.roster.Heir(a) == s.roster.Heir(b) }
 
 // checkApart requires that the write's author is another party than a member.
 func (s *step) checkApart(member string, d *Drawing, reason string) error {

@@ -46,7 +46,7 @@ func (a *app) billCommand() *cobra.Command {
 
 	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), a.replaceCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command, accept.Command,
 		a.event(trade.OpCertify, "certify ID --receipt FILE").Command,
-		a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
+		a.grantCommand(trade.OpNoteBill), a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
 	cmd.AddCommand(a.offerCommands()...)
 	cmd.AddCommand(a.plainCommands(trade.KindBill)...)
 	return cmd
@@ -127,6 +127,9 @@ func (a *app) checkTitle(ctx context.Context, c *client.Client, read client.Read
 	if title.State != trade.Active {
 		verdict = fmt.Sprintf("%s was issued as bill %s, but is %v.", subject, bill.ID, title.State)
 	}
+	if title.Verdict == dossier.Unreadable {
+		verdict = fmt.Sprintf("%s was issued as bill %s. To read that, ask for its dossier, or for a grant of its key.", subject, bill.ID)
+	}
 	if title.State != bill.State { // the holder of the new document has no claim under this one, so it is kept apart
 		result = map[string]any{"verdict": title.Verdict, "live": false, "position": bill.Position, "id": bill.ID, "state": title.State, "replaced_by": bill}
 		verdict += " Another document has been issued under its number:"
@@ -139,6 +142,7 @@ func (a *app) checkTitle(ctx context.Context, c *client.Client, read client.Read
 
 func writeBill(w io.Writer, b *client.Bill) {
 	fmt.Fprintf(w, "Bill\t%s\nState\t%v\nHolder\t%v\nTitle\t%s\n", b.ID, b.State, b.Holder, b.Title())
+	writeSealed(w, b.Sealed)
 	if b.Pledged {
 		fmt.Fprintf(w, "Pledged\tto %s\n", b.Holder.Member)
 	}

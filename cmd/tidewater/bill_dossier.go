@@ -79,7 +79,7 @@ func (f *dossierFlags) parts() (parts client.DossierParts, err error) {
 	if earlier, err := readIfNamed(f.from, dossier.Parse); err != nil {
 		return parts, err
 	} else if earlier != nil {
-		parts.Document, parts.Issue = earlier.Document, earlier.Receipt(earlier.History[0])
+		parts.Document, parts.Issue, parts.Key = earlier.Document, earlier.Receipt(earlier.History[0]), earlier.Key
 		return parts, nil
 	}
 	if parts.Document, err = files.ReadAtMost(f.file, document.MaxSize); err != nil {
@@ -103,6 +103,6 @@ func (a *app) printPacked(path string, finding *dossier.Finding) (err error) {
 	return cmp.Or(a.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "As of %v, %s.\n", finding.Time, describeFinding(finding))
 		writeDossier(w, finding)
-		fmt.Fprintf(w, "Wrote %s. Whoever gets it can read the document.\n", path)
+		fmt.Fprintf(w, "Wrote %s. Whoever gets it can read the document%s.\n", path, onlyIf(finding.SealedID != "", ", and all that the ledger will ever say of this sealed bill"))
 	}), err)
 }

@@ -23,7 +23,7 @@ func (a *app) creditCommand() *cobra.Command {
 			"or reads it from the MT700 that --original-from names.",
 	}
 	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), a.reimburseCommand(),
-		a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
+		a.grantCommand(trade.OpNoteCredit), a.creditShowCommand(), a.historyCommand(trade.KindCredit), a.listCommand(trade.KindCredit))
 	cmd.AddCommand(a.plainCommands(trade.KindCredit)...)
 	return cmd
 }
@@ -101,7 +101,7 @@ func (a *app) creditShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		page, err := c.Drawings(ctx, read, credit.ID, *after, *limit)
+		page, err := c.Drawings(ctx, read, cmp.Or(credit.SealedID, credit.ID), *after, *limit)
 		if err != nil {
 			return err
 		}
@@ -119,6 +119,7 @@ func (a *app) creditShowCommand() *cobra.Command {
 
 func writeCredit(w io.Writer, c *client.Credit) {
 	fmt.Fprintf(w, "Credit\t%s\nState\t%v\nBeneficiary\t%v\nNominated bank\t%s\n", c.ID, c.State, c.Beneficiary, cmp.Or(c.Nominated, "none"))
+	writeSealed(w, c.Sealed)
 	if c.Advised {
 		fmt.Fprintf(w, "Advised\tby %s\n", c.AdvisingBank())
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -48,6 +49,7 @@ type eventResult struct {
 	Approval  *trade.Approval    `json:"approval,omitempty"`
 	Until     entry.Time         `json:"offer_until,omitempty"`
 	Issued    []issuedResult     `json:"issued,omitempty"`
+	client.Sealed
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -61,6 +63,9 @@ func (a *app) event(op entry.Op, use string) *event {
 	e.MarkFlagsMutuallyExclusive("version", "ref")
 	if kind := trade.KindOf(op); kind == trade.KindBill || kind == trade.KindCredit {
 		flags.StringVar(&e.inNameOf, "in-name-of", "", "act for this `member`, which has left, and whose successor you are")
+	}
+	if trade.KindOf(op) != trade.KindRecord {
+		flags.BoolVar(&e.action.EvenIfUnreadable, "even-if-unreadable", false, "go ahead though you, or a member that the write names, cannot read its sealed document")
 	}
 	if trade.ActsOnDrawing(op) {
 		flags.StringVar(&e.action.Drawing, "drawing", "", "the drawing's `number` (default: the only one that fits)")
@@ -161,10 +166,17 @@ func (a *app) deliver(e *event, done *client.Done) error {
 	} else if done.Duplicate {
 		how = "Already saved"
 	}
-	if err := a.printf(resultOf(done), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())+onlyIf(done.Late, client.LateNote)); err != nil {
+	if err := a.printf(resultOf(done), "%s at position %d: %s", how, done.Position, e.describe(done)+onlyIf(done.Late, client.LateNote)); err != nil {
 		return savedBut(done.Position, "that could not be printed", err)
 	}
 	return nil
+}
+
+func (e *event) describe(done *client.Done) string {
+	if to := e.action.GrantTo; to != "" {
+		return fmt.Sprintf("grant the key of %v %s to %s, which finds it as %s", trade.KindOf(e.action.Op), done.Event.Document, to, done.SealedID)
+	}
+	return done.Event.Describe() + done.Note()
 }
 
 // pinned returns the flags, with their values, that make a command the same write as an action.
@@ -182,7 +194,7 @@ func pinned(a client.Action) []string {
 }
 
 func resultOf(done *client.Done) eventResult {
-	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate, Void: done.Void}
+	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate, Void: done.Void, Sealed: done.Sealed}
 	if result.Late, result.Claim = done.Late, done.Event.Claim; result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}

@@ -16,7 +16,7 @@ import (
 
 func (a *app) memberCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "member", Short: "Make the profile of a member or an auditor, and look after its keys"}
-	cmd.AddCommand(a.memberAddCommand(), a.memberCreateCommand(), a.keyCommand(), a.controlsCommand())
+	cmd.AddCommand(a.memberAddCommand(), a.memberCreateCommand(), a.keyCommand(), a.controlsCommand(), a.sealCommand(), a.seedsCommand())
 	return cmd
 }
 
@@ -59,7 +59,7 @@ func (a *app) memberAddCommand() *cobra.Command {
 func (a *app) memberCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create FOLDER", Short: "Make a profile with new keys, and its card", Args: cobra.ExactArgs(1)}
 	name, class := cmd.Flags().String("name", "", "the organisation's name on the ledger"), classFlags(cmd)
-	saltFrom := cmd.Flags().String("salt-from", "", "when replacing a member's keys: its old `profile`, whose salt secret must be kept")
+	saltFrom := cmd.Flags().String("salt-from", "", "when replacing a member's keys: its old `profile`, whose salt secret and seeds must be kept")
 	placeOfKeys, placeOfGovernanceKey := placeFlag(cmd, "hsm", "the keys", "files"), placeFlag(cmd, "governance-hsm", "the governance key", "as --hsm says")
 	cmd.MarkFlagsMutuallyExclusive("governance-hsm", "auditor")
 	require(cmd, "name")

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 )
 
 // This file decides what a command may write over.
@@ -112,6 +113,8 @@ func irreplaceable(path string, content []byte) string {
 		return "a key"
 	} else if json.Unmarshal(entry.FileText(content), &settings) == nil && settings.SaltSecret != nil {
 		return "a profile's settings, with its salt secret"
+	} else if bytes.Contains(entry.FileText(content), []byte(`"`+sealing.SeedsFormat+`"`)) {
+		return "a file of seeds"
 	}
 	for _, name := range files.NamesOf(path) {
 		name, _ = filepath.Abs(name) // If that fails, there is no folder to look in.

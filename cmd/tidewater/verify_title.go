@@ -15,6 +15,7 @@ var headlines = map[dossier.Verdict]string{
 	dossier.Unconfirmed: "True, but not shown to be up to date",
 	dossier.Wrapped:     "True of only a part of the file",
 	dossier.Stale:       "Not fresh",
+	dossier.Unreadable:  "Sealed, and not readable",
 	dossier.NotLive:     "Not live",
 	dossier.OtherBill:   "Another bill",
 }
@@ -26,7 +27,7 @@ func titleError(path string, j dossier.Judgement) error {
 		return nil
 	case dossier.Wrapped:
 		return exitError{exitNotNow, fmt.Errorf("the file holds the bill, and more: %w", j.Err())}
-	case dossier.Unconfirmed, dossier.Locked:
+	case dossier.Unconfirmed, dossier.Locked, dossier.Unreadable:
 		return exitError{exitNotNow, fmt.Errorf("%s shows no good title: %w", path, j.Err())}
 	}
 	return exitError{exitRefused, fmt.Errorf("%s is not valid: %w", path, j.Err())}

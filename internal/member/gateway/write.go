@@ -166,7 +166,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
-	saved.Description, saved.Issued = trade.Describe(done.Event.Write()), issuedOf(done)
+	saved.Description, saved.Issued = done.Event.Describe()+done.Note(), issuedOf(done)
 	saved.Late, saved.Claim, saved.Approval, saved.Until = done.Late, done.Event.Claim, done.Event.Approval, done.OfferUntil()
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
