@@ -97,12 +97,13 @@ func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32,
 			return nil, err
 		}
 	}
-	if approved.Event.NamesSealed() {
-		if approved.Event.Envelope, err = keys.envelope(ctx, &approved.Event); err != nil {
-			return nil, err
-		}
+	write, shown, err := keys.draftApproval(ctx, approved.Event)
+	if err != nil {
+		return nil, err
 	}
-	return c.newDraft(key, now, approved.Event.Write()), nil
+	d := c.newDraft(key, now, write)
+	d.Keys = shown
+	return d, nil
 }
 
 func (c *Client) rosterAndTime(ctx context.Context) (*governance.Roster, entry.Time, error) {

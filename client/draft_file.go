@@ -34,6 +34,8 @@ type Draft struct {
 	Writes []DraftWrite `json:"writes"`
 	// Subject is the proposal that a vote or a withdrawal names by its hash.
 	Subject *governance.Subject `json:"subject,omitempty"`
+	// Keys open the sealed documents of an approval, for good.
+	Keys []DraftKey `json:"keys,omitempty"`
 }
 
 // DraftWrite is a write's body, and its signature once it has one.
@@ -84,7 +86,7 @@ func (d *Draft) describe(w entry.Write) ([]string, error) {
 	if err != nil || e.Approval == nil {
 		return governance.DescribeDrafted(d.Ledger, w, d.Subject)
 	}
-	lines := []string{fmt.Sprintf("approve instruction %s: %s", trade.InstructionID(d.Member, e.FiledBody()), trade.Describe(w))}
+	lines := []string{fmt.Sprintf("approve instruction %s: %s", trade.InstructionID(d.Member, e.FiledBody()), d.describeEvent(e))}
 	if e.Commitment != (trade.Commitment{}) {
 		lines = append(lines, "its document has the commitment "+e.Commitment.String())
 	}

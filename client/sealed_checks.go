@@ -136,6 +136,9 @@ func (k *actionKeys) vet(view sealing.View, e *trade.Event, state checkedState) 
 			continue
 		}
 		payee := credit.Beneficiary
+		if err := sealing.Customer.Check(payee.Customer); err != nil && e.Op == trade.OpPresent && trade.IsSealed(saved.ID) {
+			return errorf(WrongCall, trade.RuleMalformed, "credit %s could never pay for the sealed bill %s, since %v", credit.ID, b.ID, err)
+		}
 		if e.Op != trade.OpReimburse && b.Holder.Customer != "" && b.Holder.Customer != payee.Customer && (readable || !sealing.IsStandIn(b.Holder.Customer)) {
 			return errorf(WrongCall, trade.RuleNotHolder, "a presented bill must be held by the beneficiary, %v, or by its bank in the bank's own name: %s", payee, b.Summary())
 		}

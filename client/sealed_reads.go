@@ -146,7 +146,8 @@ func (s *sealer) openHistory(view sealing.View, page HistoryPage) HistoryPage {
 
 // openItem keeps the notes that follow the item's own summary.
 func (s *sealer) openItem(view sealing.View, item Item) Item {
-	before, id, readable := item.ownSummary(), item.ID, true
+	var readable bool
+	before, id := item.ownSummary(), item.ID
 	switch {
 	case item.Bill != nil:
 		opened, whole := view.Bill(*item.Bill)

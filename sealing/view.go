@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -15,6 +16,19 @@ import (
 // What is opened has its number, customers and references as a clear document would. What is not keeps its sealed id, and has
 // a StandIn for each token. Either is for people and programs to read, and must not be sent as a write.
 type View func(Name) *Document
+
+// NoKeys is the View of a reader that can open nothing.
+func NoKeys(Name) *Document { return nil }
+
+// Describe is trade.Describe for such a reader. It shows no token, which could pass for a customer.
+func Describe(w entry.Write) string {
+	e, err := trade.ParseEvent(w)
+	if err != nil {
+		return trade.Describe(w)
+	}
+	e, _ = View(NoKeys).Event(e)
+	return e.Describe()
+}
 
 func (v View) spelling() spelling {
 	return spelling{

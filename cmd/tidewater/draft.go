@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -149,7 +150,11 @@ func describeSubmitted(ctx context.Context, c *client.Client, d *client.Draft, s
 }
 
 func (a *app) keepDraft(d *client.Draft, path, afterwards string) error {
-	if err := writeOutput(path, governance.MarshalFile(d)); err != nil {
+	mode := os.FileMode(0o644)
+	if len(d.Keys) > 0 {
+		mode = 0o600
+	}
+	if err := writeOutputAs(path, governance.MarshalFile(d), mode); err != nil {
 		return err
 	}
 	return a.printDraft(d, path, afterwards)

@@ -24,6 +24,7 @@ func (a *app) sealCommand() *cobra.Command {
 		Use:   "seal",
 		Short: "Seal your new bills and credits, so that only their parties can read them",
 		Long: "Seal your new bills and credits, so that only their parties can read their numbers, customers and references. You cannot go back.\n" +
+			"A sealed document takes customers and drawings of up to 36 bytes, and references of up to 72.\n" +
 			"This stores your secrets in the profile's " + client.SeedsFile + ", and publishes their keys. Run it again after a vote for new keys, or a recovery.",
 		Args: cobra.NoArgs,
 	}

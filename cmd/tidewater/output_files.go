@@ -68,8 +68,10 @@ func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T,
 }
 
 // writeOutput replaces a file whose earlier content may have been anything, unless it is a key or evidence.
-func writeOutput(path string, content []byte) error {
-	name, err := lockOutput(path, 0o644)
+func writeOutput(path string, content []byte) error { return writeOutputAs(path, content, 0o644) }
+
+func writeOutputAs(path string, content []byte, mode os.FileMode) error {
+	name, err := lockOutput(path, mode)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -89,7 +90,8 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 	f.Unsettled = p.Standing == receipt.CannotTell && v.export == nil && (v.anchor == nil || v.anchor.Certificate.Size < f.Size)
 	if event, err := trade.ParseEvent(p.Write); err == nil {
 		if f.For = event.For; event.Op == trade.OpCertify {
-			f.Claim = &event.Claim
+			_, claim, _ := sealing.View(sealing.NoKeys).Claim(event.Document, event.Claim)
+			f.Claim = &claim
 		}
 		if f.Approval = event.Approval; f.Approval != nil {
 			f.Key = &f.Approval.ApprovedBy
@@ -115,7 +117,7 @@ func describeProved(p *receipt.Proved) string {
 	case p.Kind == entry.KindWrite && p.Write.Op >= entry.FirstGovernanceOp:
 		return governance.Describe(p.Write)
 	case p.Kind == entry.KindWrite:
-		return trade.Describe(p.Write)
+		return sealing.Describe(p.Write)
 	case p.Kind == entry.KindRoot:
 		return fmt.Sprintf("root entry of %s, the leader of term %d", p.Root.Leader, p.Root.Term)
 	}
