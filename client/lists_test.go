@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -117,8 +118,13 @@ func TestAListOfLargeDrawingsComesInPages(t *testing.T) {
 		}
 		presentations = append(presentations, trade.Present("bank1/L", fmt.Sprint(d), presented))
 	}
-	saveAll(t, carrier, issues)
-	saveAll(t, carrier, presentations)
+	// Each call has a timeout of its own, and what a turn at the leader does not reach is sent again.
+	for some := range slices.Chunk(issues, 5000) {
+		saveAll(t, carrier, some)
+	}
+	for some := range slices.Chunk(presentations, 20) {
+		saveAll(t, carrier, some)
+	}
 	reader := r.open("bank1")
 	met := map[string]int{}
 	for query, more := (client.ListQuery{List: trade.Awaiting}), true; more; more = query.After != "" {

@@ -103,8 +103,13 @@ func TestARetiredNodeRaisesNoAlert(t *testing.T) {
 	}
 }
 
-func TestTwentyFiveVotersAndFiftyMembers(t *testing.T) {
-	network := localnettest.Start(t, localnet.Options{Nodes: 25, Members: 50})
+func TestTwentyFiveVotersAndFiftyMembers(t *testing.T) { failOverAmongFiftyMembers(t, 25) }
+
+// This size is for the race detector, under which the 300 links of 25 voters need more than 8 quick cores.
+func TestThirteenVotersAndFiftyMembers(t *testing.T) { failOverAmongFiftyMembers(t, 13) }
+
+func failOverAmongFiftyMembers(t *testing.T, voters int) {
+	network := localnettest.Start(t, localnet.Options{Nodes: voters, Members: 50})
 	ctx := patient(t)
 	c := localnettest.Client(t, network, network.Members()[49])
 	leader, err := network.Leader(ctx)
@@ -119,8 +124,8 @@ func TestTwentyFiveVotersAndFiftyMembers(t *testing.T) {
 		t.Fatal(err)
 	}
 	proved, err := receipt.Verify(saved.Receipt(), c.Genesis().ID())
-	if err != nil || len(proved.Signers) != 13 {
-		t.Fatalf("got %+v, %v; want a receipt with 13 signers", proved, err)
+	if err != nil || len(proved.Signers) != voters/2+1 {
+		t.Fatalf("got %+v, %v; want a receipt with %d signers", proved, err, voters/2+1)
 	}
 }
 

@@ -17,16 +17,18 @@ import (
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
-// uninvited is a node that hears no invitation to lead, until it is let. Nor does it get the first entries, so with an empty
-// disk it takes a snapshot.
+// uninvited is a node that hears no invitation to lead, and no candidate but one, until it is let. Nor does it get the first
+// entries, so with an empty disk it takes a snapshot.
 type uninvited struct {
 	peer.Handler
-	let *atomic.Bool
+	leader string // On a starved machine it may have to be elected again.
+	let    *atomic.Bool
 }
 
 func (u uninvited) Receive(from string, lane peer.Lane, frame []byte) error {
 	if lane != peer.Forward && !u.let.Load() {
-		if m, err := replica.Decode(frame); err == nil && (m.Kind == consensus.KindInvite || m.Kind == consensus.KindAppend && m.Size == 1) {
+		if m, err := replica.Decode(frame); err == nil && (m.Kind == consensus.KindInvite || m.Kind == consensus.KindAppend && m.Size == 1 ||
+			m.Kind == consensus.KindAskPreVote && from != u.leader) {
 			return nil
 		}
 	}
@@ -49,7 +51,7 @@ func TestANodeThatTookItsSnapshotInATransitionFillsItsHistory(t *testing.T) {
 			defer log.Close()
 			if err := node.Run(ctx, w.NodeDir(name), node.Options{
 				Log: slog.New(slog.NewTextHandler(log, nil)), Limits: replica.Limits{SnapshotLag: 500},
-				Listener: func(h peer.Handler) peer.Handler { return uninvited{h, &let} },
+				Listener: func(h peer.Handler) peer.Handler { return uninvited{h, leader, &let} },
 			}); err != nil {
 				t.Errorf("%s stopped: %v", name, err)
 			}
@@ -63,13 +65,11 @@ func TestANodeThatTookItsSnapshotInATransitionFillsItsHistory(t *testing.T) {
 		stops[name] = run(name)
 		w.must(w.AwaitConfirmed(patient(t), name))
 	}
-	leader, err = w.Leader(patient(t))
-	w.must(err)
 	retire(t, network, leader)
 	w.awaitLog(leader, "beginning the transition")
 	w.write(3000, 0)
 
-	wiped := slices.DeleteFunc(followers, func(name string) bool { return name == leader })[0]
+	wiped := followers[0]
 	stops[wiped]()
 	w.must(os.RemoveAll(w.DataDir(wiped)))
 	run(wiped)

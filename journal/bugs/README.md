@@ -847,3 +847,4 @@ The tests themselves.
 - [The console's check removed files that other builds were embedding](lab/console-check-removed-embedded-files.md)
 - [A test damaged a bundle that one node still had in memory](lab/first-bundle-stayed-in-memory.md)
 - [The drill of two recoveries ran out of time in its last audit](lab/two-recoveries-outlast-their-time.md)
+- [Five tests assumed a quick machine](lab/tests-that-assumed-speed.md)

@@ -152,14 +152,28 @@ func (s signalled) Read(b []byte) (int, error) {
 }
 
 // stopAndOutage freezes the nodes, so that a write is in flight for as long as the test likes.
+func (s *served) awaitReady(t *testing.T) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		response, err := http.DefaultClient.Do(s.request(t, "/readyz", nil))
+		check(t, err)
+		if check(t, response.Body.Close()); response.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	t.Fatal("the gateway does not get ready")
+}
+
 func (w *world) stopAndOutage(t *testing.T) {
 	g := serve(t, w.Network, "bank1", client.Options{Timeout: 3 * time.Second})
+	g.awaitReady(t)
 	g.ok(t, "/v1/records/put", at("outage", 0, object{"value": ""}))
 	stream := g.openStream(t, "/v1/feed/stream?member=nobody")
 	check(t, w.Pause(w.Nodes()...))
 	g.text(t, "/readyz", http.StatusServiceUnavailable)
 	g.send(t, "/v1/records/show?id=outage", nil).is(t, 503, "not now", "no-leader", "no answer from")
 	check(t, w.Resume(w.Nodes()...))
+	g.awaitReady(t) // Its short timeout is for the outages, and not for the election after them.
 	g.ok(t, "/v1/records/put", at("outage", 1, object{"value": ""}))
 
 	check(t, w.Pause(w.Nodes()...))
@@ -179,6 +193,7 @@ func (w *world) stopAndOutage(t *testing.T) {
 		t.Errorf("the stream outlived the gateway, with event %s", id)
 	}
 	check(t, w.Resume(w.Nodes()...))
+	w.as("bank1").awaitReady(t)
 	expect(t, w.as("bank1").ok(t, "/v1/records/put", at("outage", 2, object{"value": ""})), object{"version": 3})
 	expect(t, w.as("bank1").ok(t, "/v1/records/history?id=outage", nil), object{"total": 3})
 }

@@ -100,10 +100,12 @@ func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
 	for version := range uint64(moves) {
 		writes = append(writes, trade.Transfer(id, version+1, trade.Party{Member: "shipper1", Customer: fmt.Sprint(version % 2)}))
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
 	var positions []uint64
 	for batch := range slices.Chunk(writes, 1000) {
 		saved, ended := make([]uint64, len(batch)), make(chan error, len(batch))
-		c.Submit(t.Context(), batch, func(i int, s *client.Saved, err error) {
+		c.Submit(ctx, batch, func(i int, s *client.Saved, err error) {
 			if err == nil {
 				saved[i] = s.Position
 			}
@@ -117,12 +119,14 @@ func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
 		positions = append(positions, saved...)
 	}
 	want := positions[len(positions)-5:]
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
 	var got []uint64
 	for span, err := range c.Spans(ctx, client.Query{From: want[0], Member: "bank3", Node: "n1"}) {
 		if err != nil {
 			t.Fatal(err)
+		}
+		// Only the first page is sure to replay. A node remembers its replay, and the client may have asked each of them.
+		if len(got) == 0 && span.Next > want[1] {
+			t.Errorf("a page from %d goes on to %d after the replay", want[0], span.Next)
 		}
 		for _, e := range span.Entries {
 			got = append(got, e.Position)
@@ -133,12 +137,5 @@ func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the endorsee's feed has %v, not %v", got, want)
-	}
-	span, err := c.Entries(ctx, client.Query{From: want[0], Member: "bank3", Node: "n2"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if span.Next > want[1] {
-		t.Errorf("a page from %d goes on to %d after the replay", want[0], span.Next)
 	}
 }

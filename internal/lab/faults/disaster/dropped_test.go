@@ -1,7 +1,6 @@
 package disaster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -50,10 +49,7 @@ func TestADiskAndItsDroppedPacksAreTheWholeHistory(t *testing.T) {
 // A node may save its state seconds before it packs its log. So after a crash, some entries from before that state are in no pack.
 func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 	t.Parallel()
-	localnettest.TakeTurn(t) // before the deadline begins
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: 4}), t: t, ctx: ctx, stop: func() {}}
+	r := newIdleRig(t, localnettest.Start(t, localnet.Options{Nodes: 4}))
 	c := localnettest.Client(t, r.Network, "bank1")
 	write := func(count int) {
 		for range count {
@@ -62,25 +58,25 @@ func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 	}
 	write(40)
 	r.pack("n4")
-	r.must(errors.Join(r.Start("n4"), r.AwaitConfirmed(ctx, "n4")))
+	r.must(errors.Join(r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4")))
 	write(40)
 	r.destroy("n1", "n2", "n3")
 	// A stop saves the state at once. The ledger's folder is then put back as the crash had left it.
 	folder, crashed := filepath.Join(r.DataDir("n4"), "ledger"), filepath.Join(t.TempDir(), "ledger")
 	r.must(errors.Join(r.Kill("n4"), os.CopyFS(crashed, os.DirFS(folder)), r.Start("n4")))
-	_, err := r.Await(ctx, func(s *client.Status) bool {
+	_, err := r.Await(r.ctx, func(s *client.Status) bool {
 		return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Up })
 	})
 	r.must(errors.Join(err, r.Stop("n4"), os.RemoveAll(folder), os.Rename(crashed, folder)))
 	oldest := r.offload("n4")
 
-	done, err := r.drill(ctx)
+	done, err := r.drill(r.ctx)
 	if r.must(err); done.Plan.From == 0 {
 		t.Fatal("the base begins at the genesis")
 	}
-	r.must(errors.Join(os.Rename(oldest, filepath.Join(r.DataDir("n5"), "ledger", "archive", filepath.Base(oldest))), r.Up(ctx)))
+	r.must(errors.Join(os.Rename(oldest, filepath.Join(r.DataDir("n5"), "ledger", "archive", filepath.Base(oldest))), r.Up(r.ctx)))
 	write(1)
-	_, err = r.Await(ctx, func(s *client.Status) bool {
+	_, err = r.Await(r.ctx, func(s *client.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Up && !n.Whole })
 	})
 	r.must(err)

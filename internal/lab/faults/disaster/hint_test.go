@@ -2,7 +2,6 @@ package disaster
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"os/exec"
 	"strings"
@@ -14,16 +13,14 @@ import (
 
 func TestTheHintOfAFeedThatHasPrintedAVoidEvent(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	r := &rig{Network: network, t: t, ctx: ctx}
+	r := newIdleRig(t, network)
 	bank := localnettest.Client(t, network, "bank1")
 	r.write(bank, "kept")
 	export, _ := r.export(asItIs)
 	r.write(bank, "dropped")
 
 	var complaint strings.Builder
-	feed := exec.CommandContext(ctx, localnettest.Binary(t), "feed", "--follow", "--as", r.Profile("bank1"))
+	feed := exec.CommandContext(r.ctx, localnettest.Binary(t), "feed", "--follow", "--as", r.Profile("bank1"))
 	feed.Stderr = &complaint
 	output, err := feed.StdoutPipe()
 	r.must(errors.Join(err, feed.Start()))
@@ -33,9 +30,9 @@ func TestTheHintOfAFeedThatHasPrintedAVoidEvent(t *testing.T) {
 		}
 	}
 	r.destroy(r.Nodes()...)
-	done, err := r.drill(ctx, export)
+	done, err := r.drill(r.ctx, export)
 	r.must(err)
-	r.must(r.Up(ctx))
+	r.must(r.Up(r.ctx))
 
 	if err := feed.Wait(); !wayOn.MatchString(complaint.String()) {
 		t.Errorf("the feed is not told what to undo (%v): %s", err, &complaint)

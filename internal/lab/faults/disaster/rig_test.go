@@ -27,7 +27,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// patience bounds each wait. None of these tests is timed.
+// patience bounds each step of a test, and not their sum. None of these tests is timed.
 const patience = 2 * time.Minute
 
 // spareWrites is how many writes the load may make past those that a test has waited for. They keep the test's next step under load.
@@ -41,6 +41,8 @@ type rig struct {
 	ctx  context.Context
 	stop func() // the load
 
+	stuck *time.Timer // ends ctx, unless a step ends first
+
 	allowed chan struct{} // a token for each write that the load may begin; nil if there is no load
 
 	recoveries []string // the fingerprints of the plans that the test has had signed, the oldest first
@@ -49,13 +51,20 @@ type rig struct {
 	receipts []*receipt.Receipt
 }
 
+// newIdleRig has no load.
+func newIdleRig(t *testing.T, network *localnet.Network) *rig {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*patience) // With no deadline, each call would have the SDK's timeout.
+	t.Cleanup(cancel)
+	return &rig{Network: network, t: t, ctx: ctx, stop: func() {}, stuck: time.AfterFunc(patience, cancel)}
+}
+
 func newRig(t *testing.T, voters int) *rig {
 	return loadRig(t, localnettest.Start(t, localnet.Options{Nodes: voters}))
 }
 
 // newProxiedRig has a proxy on each link between the founding voters.
 func newProxiedRig(t *testing.T, voters int) (*rig, *proxy.Network) {
-	r, links := &rig{Network: localnettest.Create(t, localnet.Options{Nodes: voters}), t: t}, proxy.New(1)
+	r, links := newIdleRig(t, localnettest.Create(t, localnet.Options{Nodes: voters})), proxy.New(1)
 	t.Cleanup(links.Close)
 	for _, name := range r.Nodes() {
 		links.Place(name, r.Address(name))
@@ -72,12 +81,10 @@ func newProxiedRig(t *testing.T, voters int) (*rig, *proxy.Network) {
 }
 
 func loadRig(t *testing.T, network *localnet.Network) *rig {
-	allowed := make(chan struct{}, 10_000)
-	r := &rig{Network: network, t: t, allowed: allowed}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	loading, stopLoad := context.WithCancel(ctx)
+	r, allowed := newIdleRig(t, network), make(chan struct{}, 10_000)
+	loading, stopLoad := context.WithCancel(r.ctx)
 	var writers sync.WaitGroup
-	r.ctx, r.stop = ctx, func() { stopLoad(); writers.Wait(); r.allowed = nil }
+	r.allowed, r.stop = allowed, func() { stopLoad(); writers.Wait(); r.allowed = nil }
 	for _, member := range []string{"bank1", "shipper1", "insurer1"} {
 		c := localnettest.Client(t, r.Network, member)
 		for writer := range 8 {
@@ -92,7 +99,7 @@ func loadRig(t *testing.T, network *localnet.Network) *rig {
 			})
 		}
 	}
-	t.Cleanup(func() { cancel(); r.stop() })
+	t.Cleanup(r.stop)
 	r.awaitWrites(1500) // so that the packs have a waypoint
 	return r
 }
@@ -116,18 +123,22 @@ func (r *rig) saved() []*receipt.Receipt {
 	return slices.Clip(r.receipts)
 }
 
+// must ends a step.
 func (r *rig) must(err error) {
 	if r.t.Helper(); err != nil {
 		r.t.Fatal(err)
 	}
+	r.stuck.Reset(patience)
 }
 
 func (r *rig) await(what string, done func() bool) {
-	for r.t.Helper(); !done(); time.Sleep(10 * time.Millisecond) {
-		if r.ctx.Err() != nil {
+	r.t.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if r.ctx.Err() != nil || time.Since(began) > patience {
 			r.t.Fatalf("gave up waiting until %s", what)
 		}
 	}
+	r.must(nil)
 }
 
 // awaitWrites returns once so many more writes are saved. The load is then still running.
