@@ -38,7 +38,12 @@ func earlier(t *testing.T, release string) string {
 	return filepath.Join(dir, "tidewater")
 }
 
+// building makes the builds take turns. Side by side, each would compile the libraries that they share.
+var building sync.Mutex
+
 func buildRelease(release, dir string) error {
+	building.Lock()
+	defer building.Unlock()
 	unpack := exec.Command("sh", "-ec", `mkdir "$1"; git -C ../../.. archive "$0" | tar -x -C "$1"`, commits[release], dir)
 	if output, err := unpack.CombinedOutput(); err != nil {
 		return fmt.Errorf("unpacking release %s: %w\n%s", release, err, output)

@@ -455,7 +455,8 @@ func expectCaught(t *testing.T, bugs []plantedBug, runs ...[]string) {
 			}
 			if catcher != "" {
 				t.Parallel()
-				runs = append([][]string{{"-short", "-run", "^" + catcher + "$", "."}}, runs...)
+				// One story is quickly told, so it does not pay to optimize this package for it.
+				runs = append([][]string{{"-gcflags=-N -l -dwarf=false -c=1", "-short", "-run", "^" + catcher + "$", "."}}, runs...)
 			}
 			var output []byte
 			for i := 0; i < len(runs) && !failedTest.Match(output); i++ {

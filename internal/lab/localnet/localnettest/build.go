@@ -17,7 +17,7 @@ import (
 const module = "tidewater.example/tidewater"
 
 // Binary returns the path of a tidewater built from this checkout. GOFLAGS=-race reaches the build. A full run builds
-// it without cgo, as releases are. Any other run keeps the setting of its tests, which saves compiling most packages again.
+// it as releases are, without cgo or paths. Any other run keeps the setting of its tests, which saves compiling most packages again.
 func Binary(t testing.TB) string {
 	t.Helper()
 	return Release(t, "")
@@ -89,10 +89,12 @@ func build(b target) (string, error) {
 		}
 		args = append(args, flag)
 	}
-	cmd := exec.Command("go", append(args, module+"/cmd/"+b.program)...)
+	environment := os.Environ()
 	if b.program == "tidewater" && effort.Full() && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
-		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+		args, environment = append(args, "-trimpath"), append(environment, "CGO_ENABLED=0")
 	}
+	cmd := exec.Command("go", append(args, module+"/cmd/"+b.program)...)
+	cmd.Env = environment
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
