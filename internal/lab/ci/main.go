@@ -11,14 +11,16 @@ import (
 )
 
 func main() {
-	others, planErr := plan()
+	stages, planErr := plan()
 	cores, coresErr := allowedCores()
 	if err := errors.Join(planErr, coresErr); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	outcomes := schedule(chosen(quietJobs), cores, run)
-	outcomes = append(outcomes, schedule(chosen(others), cores, run)...)
+	var outcomes []outcome
+	for _, jobs := range stages {
+		outcomes = append(outcomes, schedule(chosen(jobs), cores, run)...)
+	}
 	if len(outcomes) == 0 {
 		fmt.Fprintf(os.Stderr, "no job's name begins with any of %q\n", os.Args[1:])
 		os.Exit(2)

@@ -8,11 +8,14 @@ import (
 )
 
 const (
-	test = "go test -count 1 -timeout 40m "
-	// Through GOFLAGS the detector also reaches the nodes that the tests build and start.
-	race = `export GOFLAGS="$(go env GOFLAGS) -race"; `
+	test = "go test -count 1 -timeout 40m -vet off " // the job lint vets
+	// Through GOFLAGS the detector also reaches the nodes that the tests build and start. It leaves out the arithmetic inside Go's
+	// own key exchange and signatures, which it would slow tenfold.
+	race = `export GOFLAGS="$(go env GOFLAGS) -race -gcflags=crypto/internal/fips140/edwards25519/...=-race=false ` +
+		`-gcflags=crypto/internal/fips140/mlkem=-race=false -gcflags=crypto/ecdh=-race=false"; `
 
-	manyVoters = "TestTwentyFiveVotersAndFiftyMembers"
+	faults     = test + "./internal/lab/faults "
+	manyVoters = "VotersAndFiftyMembers"
 )
 
 var (
@@ -20,28 +23,60 @@ var (
 	ownJobs = regexp.MustCompile(`/(lab/faults|lab/sim|node/peer)$`)
 	// drills matches the packages that the race detector watches in a job of their own.
 	drills = regexp.MustCompile(`/lab/faults/(disaster|rivals)$`)
+	// slowest matches the packages of real nodes that take longest, and so must begin first.
+	slowest = regexp.MustCompile(`tidewater/(client|internal/(node|node/join|lab/(scenario|doctest|compatibility)))$`)
 	// unraced matches the packages that the race detector skips. They have no goroutines of their own, or only drive programs
 	// whose packages it watches.
 	unraced = regexp.MustCompile(`tidewater/(bulk|cmd/.*|document|dossier|entry|governance.*|merkle|receipt|rules|sealing|trade|web/.*|` +
 		`internal/(canonical|member/(founding|recovery.*)|lab/(compatibility|doctest|floods|known|lines|localnet.*|roofline|scenario|workload)))$`)
 )
 
-// quietJobs are held to a time with little slack. They run before all others, since builds and bulk tests stall the disk and
-// the memory of the whole machine, whichever cores they have.
-var quietJobs = []job{
-	// The detector slows a node tenfold, and the suite still holds it to 2 s. One scenario keeps 2 to 6 cores busy.
-	{"race-faults-1", 16, race + test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
-	{"race-faults-2", 16, race + test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
-	// Under the detector, the handshakes of 300 links keep that many cores busy.
-	{"race-many-voters", 16, race + test + "./internal/node -run " + manyVoters},
-	// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
-	{"links", 8, test + "./internal/node/peer"},
-	{"race-links", 8, race + test + "./internal/node/peer"},
-	{"near-node", 8, "scripts/known-issues slow-near-node-after-outage"},
+// plan lists the stages. Each begins once the last has ended, and has its longest jobs first.
+func plan() ([][]job, error) {
+	untimed, err := untimedJobs()
+	return [][]job{sharedBuilds, racedFaults, timedJobs(), untimed}, err
 }
 
-// plan lists the other jobs, the longest first.
-func plan() ([]job, error) {
+// sharedBuilds would otherwise be made by several jobs at once, and beside timed tests.
+var sharedBuilds = []job{
+	{"builds", 32, "go build ./...; CGO_ENABLED=0 go build -trimpath ./cmd/tidewater ./cmd/tidewater-faults; " + race + "go build ./...; sync"},
+}
+
+// racedFaults have the least slack: the detector slows a node severalfold, and the suite still holds it to 2 s.
+var racedFaults = []job{
+	{"race-faults-1", 16, race + faults + "-run 'TestShortForm/^[a-m]'"},
+	{"race-faults-2", 16, race + faults + "-skip 'TestShortForm/^[a-m]'"},
+}
+
+// timedJobs are held to a time, or must keep up with a fixed load. Each gets about three times the cores that it keeps busy.
+// No build or bulk test runs beside them, since those stall the disk, the memory and the host, whichever cores they have.
+func timedJobs() []job {
+	late := func(issue string, cores int) job {
+		return job{"late-" + issue, cores, faults + "-run 'TestLateWrites/^" + issue + "$' -faults.late"}
+	}
+	return []job{
+		{"faults-1", 4, faults + "-run 'TestShortForm/^[a-m]'"},
+		{"faults-2", 4, faults + "-skip 'TestShortForm/^[a-m]'"},
+		{"backlogs", 12, faults + "-run TestBacklogsAndDetours -faults.crowded"},
+		late("slow-links", 12),
+		late("refusals-after-failover", 12),
+		late("peak-backlog", 12),
+		late("full-link", 8),
+		// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
+		{"many-voters", 8, test + "./internal/node -run TwentyFive" + manyVoters},
+		{"race-many-voters", 8, race + test + "./internal/node -run Thirteen" + manyVoters},
+		{"links", 8, test + "./internal/node/peer"},
+		{"race-links", 8, race + test + "./internal/node/peer"},
+		late("slow-after-a-liar", 8),
+		late("slow-after-policer", 8),
+		late("narrow-without-datagrams", 8),
+		late("too-narrow-stall", 8),
+		{"near-node", 8, "scripts/known-issues slow-near-node-after-outage"},
+	}
+}
+
+// untimedJobs wait on state, and may fill the machine.
+func untimedJobs() ([]job, error) {
 	listed, err := exec.Command("go", "list", "-f", "{{.ImportPath}} {{.TestImports}} {{.XTestImports}}", "./...").Output()
 	if err != nil {
 		return nil, fmt.Errorf("listing the packages: %w", err)
@@ -56,35 +91,34 @@ func plan() ([]job, error) {
 		if strings.Contains(imports, "/lab/localnet") {
 			plain, raced = &nodes, &racedNodes
 		}
-		if *plain += " " + path; !unraced.MatchString(path) && !drills.MatchString(path) {
-			*raced += " " + path
+		if enlist(plain, path); !unraced.MatchString(path) && !drills.MatchString(path) {
+			enlist(raced, path)
 		}
 	}
-	jobs := []job{
-		{"simulator", 4, test + "./internal/lab/sim"},
-		{"planted", 4, test + "./internal/lab/sim -run Planted -planted.quick"},
-		{"nodes", 12, test + "-p 32" + nodes},
-		{"race-nodes", 12, race + test + "-p 32 -skip " + manyVoters + racedNodes},
-		{"scripts", 8, "scripts/known-issues"},
-		{"readme", 4, "env -u TIDEWATER_TEST_ALL -u TIDEWATER_TEST_EQUIPPED -u TIDEWATER_TEST_S3 go test ./..."},
-		{"race-drills", 8, race + test + "-p 1 ./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
+	return []job{
+		{"race-nodes", 12, race + test + "-p 5 -skip " + manyVoters + racedNodes},
+		{"nodes", 8, test + "-p 5 -skip " + manyVoters + nodes},
+		{"race-drills", 6, race + test + "./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
 		{"console", 3, "web/console/check; scripts/known-issues con5-slow-reload-leaves-token-on-disk"},
-		{"faults-1", 3, test + "./internal/lab/faults -run 'TestShortForm/^[a-m]'"},
-		{"faults-2", 3, test + "./internal/lab/faults -skip 'TestShortForm/^[a-m]'"},
+		{"scripts", 8, "scripts/known-issues"},
+		{"simulator", 3, test + "./internal/lab/sim"},
+		{"planted", 4, "GOGC=400 " + test + "./internal/lab/sim -run Planted -planted.quick"},
+		{"readme", 4, "env -u TIDEWATER_TEST_ALL -u TIDEWATER_TEST_EQUIPPED -u TIDEWATER_TEST_S3 go test ./..."},
 		// The detector maps new shadow memory for each allocation of 64 KiB or more, and the store's tests make gigabytes of those.
 		// The page faults would take minutes. A node must not have this setting, since it makes untouched memory resident.
-		{"race-units", 6, race + "GORACE=clear_shadow_mmap_threshold=1073741824 " + test + racedUnits},
-		{"units", 6, test + units},
+		{"race-units", 4, race + "GORACE=clear_shadow_mmap_threshold=1073741824 " + test + racedUnits},
 		{"lint", 4, ".ci/lint"},
-		{"backlogs", 6, test + "./internal/lab/faults -run TestBacklogsAndDetours -faults.crowded"},
+		{"units", 4, test + units},
 		{"floods", 8, test + "./internal/lab/floods -run TestFloods -floods 300ms -floods.untimed"},
 		{"verifier", 3, "web/verifier/check"},
 		{"release", 3, "scripts/check-release"},
+	}, nil
+}
+
+func enlist(packages *string, path string) {
+	if slowest.MatchString(path) {
+		*packages = " " + path + *packages
+	} else {
+		*packages += " " + path
 	}
-	for _, issue := range []string{
-		"slow-links", "full-link", "refusals-after-failover", "peak-backlog", "slow-after-a-liar", "narrow-without-datagrams", "too-narrow-stall", "slow-after-policer",
-	} {
-		jobs = append(jobs, job{"late-" + issue, 8, test + "-v ./internal/lab/faults -run 'TestLateWrites/^" + issue + "$' -faults.late"})
-	}
-	return jobs, nil
 }

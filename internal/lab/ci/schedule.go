@@ -18,7 +18,8 @@ type outcome struct {
 	job
 	lane        []int // its cores
 	began, took time.Duration
-	cpu         time.Duration // of the processes that it has waited for
+	usage       usage // of its cores
+	output      string
 	err         error
 }
 

@@ -1,0 +1,48 @@
+# CI on a slow host
+
+## The problem
+
+The first run of [the jobs](ci-jobs.md) in CI took 4,032 s, used over 30,000 s of CPU, and failed 9 of 31 jobs. The host was two to three times slower than usual.
+Only the last 12 KB of the output could be read. They named seven tests, and showed the message of one.
+
+## How we reproduced it
+
+- We ran `nodes`, `race-nodes`, `race-drills` and `faults-1` together on 12 cores, and then `units`, `scripts` and `console` beside what was left of them. The load average was 100 to 150. Two tests failed.
+- We stopped and continued each process of a test at random, for two thirds of the time and up to 0.7 s at once. That is like stolen time, and costs no processor.
+- We gave timed jobs a third or less of their cores.
+
+[Five tests assumed speed](../bugs/lab/tests-that-assumed-speed.md). No run showed a loss or a wrong answer. The rest is one weakness of the product, which is still there.
+
+## Starved links feed their own starvation
+
+A starved node answers pings late. From 10 ms on, its links pass for long ones, and dial strands. Those handshakes and timers starve it more, so links are doubted and replaced, and the new ones dial strands again.
+
+| case | cores | result |
+|---|---|---|
+| 25 voters under the race detector, on loopback | 5 or 8 | no leader in a minute, in four runs of four; on 6 cores a node had 274 descriptors after 10 s |
+| the backlogs' `detours`, 12 voters | 2 | no leader before any fault, and the proxy ran out of descriptors |
+| all three backlogs | 4 | passed |
+| `slow-links` | 1 or 2 | a vote took 108 s on two, and on one the network never settled |
+| `slow-links` | 4 | passed, with a worst wait of 2.8 s |
+
+The known issues `slow-links` and `detours-on-one-core` are of this kind. A fix would leave a node's own delay out of a link's round trip, or slow the dials of a node that is behind. We tried neither.
+
+## What we chose
+
+- **Four stages:** the shared builds, the fault suite under the detector, all other timed jobs, and the rest. Before, `faults-1`, the backlogs and the late writes ran beside builds and bulk tests, with all cores busy, which is when the host takes most. The backlogs and the three heavy late cases now have 12 cores, where they had 6 and 8.
+- **The late cases keep their ceilings in CI.** We had meant to check only their answers there. But on 4 cores `slow-links` stays far under its ceiling, and on fewer the network collapses, which breaks other promises too. So dropping the ceilings would save hardly a run, and would excuse any wait again.
+- **The detector leaves out the arithmetic inside Go's own X25519, ML-KEM and Ed25519.** It slowed them from 48, 194 and 75 µs to 511, 1,298 and 852 µs, and they now take 45, 259 and 96 µs. Our package `sig` and the curve library under it are still watched.
+- **The detector watches 13 voters, and 25 run without it.** The cheaper handshakes did not save the 25.
+- **Each library is compiled once for releases.** The five old releases were built side by side, and each compiled all its libraries: the package took 999 s of CPU. They now take turns, and share one set of flags with the tests' nodes, the scripts and the release archive.
+- **The simulator's package is not optimized for a planted bug's one story.** That compile took about 16 s of CPU for each of 59 bugs, and now 4 s.
+- **`go test` does not vet,** since the job `lint` does, and it runs five packages of real nodes at once, the slowest first.
+
+## What did not help
+
+- Building all our packages without optimization for the planted bugs. With `-N` alone, three bugs took 71 s of CPU against 72 s.
+- Looking for one hot spot. In the scenarios and the raced drills no package has over 6% of the samples. The kernel has a quarter to a half, in page faults, wake-ups and syncs.
+- One failure of `TestGateway`, in which paused nodes answered, came at the second in which the shell that had started it ended. Linux continues the stopped processes of an orphaned group, so that was most likely the trial's own fault.
+
+## What it costs
+
+The timed stages leave most cores idle, so CI is no quicker. The fault suite under the detector is still held to 2 s, and `reroute` collapses there on a starved machine. A host that is three times slower even with few cores busy can fail it.
