@@ -177,6 +177,7 @@ func (c *Clocks) Doubt(ledgerTime, date, signed entry.Time) rules.Doubt {
 	return rules.Doubt{
 		Behind: date - min(ledgerTime, signed.Add(ClockGrace)), Ahead: max(0, max(signed, c.High).Add(-ClockGrace)-date),
 		Unborne: date > max(ledgerTime, signed).Add(DateSlack) || witness > date.Add(ClockGrace), Floor: c.Floor,
+		Leapt: date > signed.Add(DateSlack) || c.InLog() && date > c.High.Add(DateSlack),
 	}
 }
 

@@ -11,6 +11,10 @@ type Doubt struct {
 	Behind, Ahead entry.Time
 	// Unborne says that neither ledger time nor the signer's clock bears the date out, or that clock is past it. No deadline may then run from it.
 	Unborne bool
+	// Leapt says that the date is far past the signer's clock or the voters', though ledger time may bear it out.
+	Leapt bool
+	// Told is the part of Ahead that rests on the leader's word alone, such as the members' clocks.
+	Told entry.Time
 	// Floor is the time before which no vote can take ledger time.
 	Floor entry.Time
 }
@@ -31,9 +35,9 @@ func (d Doubt) Undecided(date, deadline entry.Time) *Denial {
 
 // CheckStart returns the denial of a write whose deadline would run from its date, if that date is in doubt. Otherwise it returns nil.
 func (d Doubt) CheckStart(date entry.Time) *Denial {
-	if !d.Unborne {
+	if !d.Unborne && !d.Leapt {
 		return nil
 	}
 	return NotNow(RuleClocksDisagree, "a deadline would run from %v, by the voters' clocks, and the signer's clock, or half of the voters', are far from that. "+
-		"Check this machine's clock; 'tidewater status' names the others", date)
+		"Check this machine's clock; 'tidewater status' names the others, and a leap of ledger time", date)
 }

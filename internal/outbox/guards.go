@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 // guards numbers a client's requests, and remembers the subjects of its strays. A stray is a copy that may still be saved, of a write
@@ -28,10 +29,14 @@ func (g *guards) note(w *Write) {
 	}
 }
 
-// launch returns the serial of the next request, and makes it a guard if it must be one. settled is a ledger time that has
-// been committed. The number is a time, so that the ledger does not show how much the client writes.
+// launch returns the serial of the next request, and makes it a guard if it must be one. settled is a protocol.Settled.
+// The number is a time, so that the ledger does not show how much the client writes.
 func (g *guards) launch(now time.Duration, writes []*Write, settled entry.Time) entry.Extras {
-	g.last.Number = max(g.last.Number+1, uint64(now.Microseconds()))
+	resets, settled := protocol.SplitSettled(settled)
+	if g.last.Number >= protocol.NumberBase(resets+1) {
+		settled = 0 // this node's time has been taken back, and it has yet to learn that
+	}
+	g.last.Number = max(g.last.Number+1, protocol.NumberBase(resets)+uint64(now.Microseconds()))
 	g.forget(settled)
 	var until entry.Time
 	for _, w := range writes {

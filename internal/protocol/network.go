@@ -52,7 +52,7 @@ type Pulse struct {
 	Time entry.Time
 	// Crowded says that the path between the node and its leader is full. Only a client that has asked in its Hello is told.
 	Crowded bool
-	// Settled is the committed ledger time, which no later entry goes back on. It is 0 until requests may have extras, and unless the client has asked.
+	// Settled is the committed ledger time, as the function Settled gives it. It is 0 until requests may have extras, and unless the client has asked.
 	Settled entry.Time
 	// Disputed is a time that members' clocks have reached, though the voters' have fallen back. It is normally 0, and comes only with Settled.
 	Disputed entry.Time

@@ -70,6 +70,9 @@ Elections, replication, changes of the voters and ledger time.
 - [A dishonest leader put half of the voters in a term that the others ignored](consensus/core6-liar-splits-terms.md)
 - [The vote that undoes a leap also undid refusals](consensus/refusal-undone-with-a-leap.md)
 - [Slow voters backdated the start of a deadline](consensus/slow-date-starts-a-deadline.md)
+- [The vote on time revived a copy that its client had forgotten](consensus/time-vote-revives-a-stray.md)
+- [A deadline ran from a leapt date](consensus/leapt-date-starts-a-deadline.md)
+- [One fast member could hold up the vote on its own removal](consensus/fast-member-blocks-its-removal.md)
 - [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)
 - [One fast gateway outweighs right members that own no majority of the voters (open)](consensus/fast-gateway-outweighs-few-members.md)
 - [Beside a gateway that is seconds fast, one slow voter backdates writes (fixed from version 6)](consensus/path6-fast-gateway-silences-members.md)

@@ -50,7 +50,7 @@ The cost is that two fast members, or a dishonest node, have that power once hal
 During a hold they can delay the deadlines of the next 5 minutes.
 
 Release 0.5.0 was also right with only one right member. So one is enough once the voters are over 5 minutes behind the log's dates, as far as those dates go, and until a vote takes time back.
-After fast voters are set right, one machine that stays fast thus holds those deadlines up, votes included, until it is set or has been gone for 10 minutes. `status` names its member. A dishonest node had that power already.
+After fast voters are set right, one machine that stays fast thus holds those deadlines up, and all votes but [those that end its say](../bugs/consensus/fast-member-blocks-its-removal.md), until it is set or has been gone for 10 minutes. `status` names its member. A dishonest node had that power already.
 
 ## What else is worse than in 0.5.0
 

@@ -44,9 +44,11 @@ const directoryPoll = 500 * time.Millisecond
 
 // followOutlook announces every change until ctx ends.
 func (s *Server) followOutlook(ctx context.Context) {
-	for ctx.Err() == nil {
+	for told := uint64(0); ctx.Err() == nil; {
 		standing := s.Pipeline.Standing()
-		if o := s.outlookOf(standing); o != s.outlook.Load().Outlook {
+		resets, _ := protocol.SplitSettled(s.Pipeline.State.Settled()) // no client can write until it has heard of the last
+		if o := s.outlookOf(standing); o != s.outlook.Load().Outlook || resets != told {
+			told = resets
 			s.announce(o)
 		}
 		select {

@@ -55,7 +55,8 @@ func (m *Machine) checkDate(u *Unit) error {
 // doubt is that of a write at the tip, of a date.
 func (m *Machine) doubt(s *signed, date entry.Time) rules.Doubt {
 	d := m.tip.clocks.Doubt(m.tip.time, date, s.extras.Clock)
-	d.Ahead = max(d.Ahead, s.high.Add(-governance.ClockGrace)-date)
+	d.Told = max(0, s.high.Add(-governance.ClockGrace)-date-d.Ahead)
+	d.Ahead += d.Told
 	return d
 }
 

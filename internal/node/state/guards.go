@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -22,13 +23,19 @@ import (
 // No two clients share a mark, so none can stop another, and no guard is ever turned away. A request that expires after its key's
 // horizon is no stray, which spares nearly all requests the search for marks. journal/decisions/guards.md has the options.
 
-// Settled returns the committed ledger time if requests may have extras, and otherwise 0. A client forgets its strays by that
+// Settled returns the committed protocol.Settled if requests may have extras, and otherwise 0. A client forgets its strays by that
 // time, since dates can fall back. Any goroutine may call it.
 func (m *Machine) Settled() entry.Time {
 	if at := m.committed.Load(); at.roster != nil && at.roster.Has(governance.Guards) {
-		return max(1, at.time)
+		return protocol.Settled(at.clocks.Resets, at.time)
 	}
 	return 0
+}
+
+// predatesReset tells whether a request was numbered before a vote last took ledger time back. Its client may have seen it expire.
+func (m *Machine) predatesReset(s *signed) bool {
+	number := s.extras.Serial.Number
+	return number != 0 && number < protocol.NumberBase(m.tip.clocks.Resets)
 }
 
 // signer names a member's key.

@@ -1,0 +1,100 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/rules"
+	"tidewater.example/tidewater/trade"
+)
+
+const leapLength = 20 * time.Hour
+
+var removal = governance.Action{Members: governance.MemberChange{Remove: []string{"shipper3"}}}
+
+// leap takes ledger time ahead, with the voters' clocks.
+func (c *chain) leap(by time.Duration) {
+	c.root(false)
+	c.setClocks(false, by)
+	c.root(false)
+}
+
+// revivedCopy lets a request expire in a leap, undoes that, and returns what the request meets once the true time has come near its expiry.
+func revivedCopy(t *testing.T, extras entry.Extras) *rules.Denial {
+	c := newChain(t, nil)
+	c.leap(leapLength)
+	stray := c.requestWith("shipper1", c.now.Add(30*time.Second), extras, issue(1, "bank1"))
+	c.leap(leapLength + time.Minute)
+	c.pass(governance.Action{ResetTime: true})
+	c.setClocks(false, 0)
+	c.setClocks(false, leapLength)
+	return c.build(c.PrepareRequest(stray))[0].Denial
+}
+
+func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
+	if revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 7}}) == nil {
+		t.Error("the copy is saved")
+	}
+	if denial := revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 1<<52 + 7}}); denial != nil {
+		t.Errorf("a request that is numbered after the vote meets %v", denial)
+	}
+	known.Bug(t, "unnumbered-request-after-time-vote", func() error {
+		if revivedCopy(t, entry.Extras{}) == nil {
+			return known.Symptom("a request without a serial is saved after it has expired")
+		}
+		return nil
+	})
+}
+
+func TestNoDeadlineRunsFromALeaptDate(t *testing.T) {
+	for _, v := range []struct{ voters, signer time.Duration }{{0, 0}, {leapLength, 0}, {0, leapLength}} {
+		c := newChain(t, nil)
+		c.save("shipper1", trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}}))
+		c.leap(leapLength)
+		c.setClocks(false, v.voters)
+		meets := func(w entry.Write) *rules.Denial {
+			return c.build(c.PrepareRequest(c.requestWith("shipper1", never, entry.Extras{Clock: startTime.Add(v.signer)}, w)))[0].Denial
+		}
+		offer := trade.Event{Op: trade.OpOffer, Document: "shipper1/B", Version: 1, Offer: trade.OfferTerms{To: trade.Party{Member: "bank2"}}, LapseMillis: 5000}
+		other, _ := c.people.Propose("shipper1", removal)
+		for _, w := range []entry.Write{offer.Write(), other.Write} {
+			if denial := meets(w); denial == nil || denial.Rule != rules.RuleClocksDisagree {
+				t.Errorf("%+v: op %d meets %v", v, w.Op, denial)
+			}
+		}
+		if reset, _ := c.people.Propose("shipper1", governance.Action{ResetTime: true}); meets(reset.Write) != nil {
+			t.Errorf("%+v: the proposal on time is not saved", v)
+		}
+	}
+}
+
+func TestMembersGovernDuringALeapThatNoVoteUndoes(t *testing.T) {
+	c := chainOfVersion5(t)
+	c.now = c.now.Add(leapLength)
+	c.root(false)
+	c.pass(governancetest.RaiseVersion)
+	c.setClocks(false, 0)
+	c.pass(removal)
+}
+
+// disputing is a leader that has heard a member's clock, which is a year fast.
+type disputing struct{ alone }
+
+func (disputing) High() entry.Time { return startTime.Add(365 * 24 * time.Hour) }
+
+func TestAFastMemberCannotHoldUpTheVotesThatEndItsSay(t *testing.T) {
+	for _, action := range []governance.Action{removal, {ResetTime: true}} {
+		c := newChain(t, nil)
+		c.leap(0)
+		for _, step := range c.people.Pass(c.Roster(), action) {
+			r := c.PrepareRequest(c.people.Request(step.Member, never, step.Write))
+			if _, outcomes := c.BuildFor(disputing{alone(c.now)}, nil, r, c.now); !outcomes[0].IsNew() {
+				t.Fatalf("op %d meets %v", step.Write.Op, outcomes[0].Denial)
+			}
+		}
+	}
+}
