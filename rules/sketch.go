@@ -22,7 +22,8 @@ type Sketch struct {
 
 // HoldsAt tells whether the rules would have made the same sketch at a date, which may be in doubt.
 func (s *Sketch) HoldsAt(now entry.Time, d Doubt) bool {
-	return s.first <= now-d.Behind && now+d.Ahead <= s.last
+	usedDate := s.first == s.last
+	return s.first <= now-d.Behind && now+d.Ahead <= s.last && (!usedDate || !d.Leapt)
 }
 
 // Change is a row's new value, with blanks for what depends on the write's position.

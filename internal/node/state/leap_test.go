@@ -98,3 +98,17 @@ func TestAFastMemberCannotHoldUpTheVotesThatEndItsSay(t *testing.T) {
 		}
 	}
 }
+
+// Dates stand still in a leap, so the date that was guessed for the rules is the write's own.
+func TestAnOfferThatWasJudgedAheadWaitsInALeapToo(t *testing.T) {
+	c := newChain(t, nil)
+	c.save("shipper1", trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}}))
+	c.leap(leapLength)
+	c.setClocks(false, 0)
+	c.now = c.Time() - 1
+	c.settle(false)
+	offer := trade.Event{Op: trade.OpOffer, Document: "shipper1/B", Version: 1, Offer: trade.OfferTerms{To: trade.Party{Member: "bank2"}}, LapseMillis: 5000}
+	if _, outcomes := c.Build(c.PrepareRequest(c.people.Request("shipper1", never, offer.Write())), startTime); outcomes[0].IsNew() {
+		t.Error("the offer is saved")
+	}
+}

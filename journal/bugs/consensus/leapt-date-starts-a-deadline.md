@@ -7,6 +7,7 @@
 **Cause.** No date is before ledger time, and ledger time counted as bearing the date out.
 
 **Fix.** No deadline starts from a date that is over 5 minutes past the signer's clock or `high`. A proposal on time is exempt, since it is the way out.
+Dates stand still in a leap, so a sketch that was made ahead at first slipped past the rule. It no longer holds then.
 
 **A leap that no vote can undo.** No reset goes past version 5's last ledger time, or a recovery's. The rule would stop all government of such a ledger, so its proposals are exempt too, and lapse late.
 Its offers and the 14 days after an honour wait until the clocks reach the leap, as do right signers' writes on deadlines within it. That is safe, but bad after a leap of a year.
