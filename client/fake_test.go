@@ -269,7 +269,7 @@ func (f *fakes) handle(call *fakeCall) {
 		}
 	case protocol.KindHello, protocol.KindDate:
 		call.reply(protocol.Raw(nil))
-	case protocol.KindAbridge:
+	case protocol.KindAbridge, protocol.KindReview:
 		call.fail(protocol.CodeInvalid)
 	case protocol.KindGet:
 		call.reply(&protocol.GetReply{Size: size, Values: slices.Repeat([][]byte{[]byte(call.node)}, len(must(protocol.ParseGet(call.Body)).Keys))})

@@ -14,9 +14,10 @@ import (
 )
 
 // A refusal ends a write for good, so one from a node that the profile does not trust needs a second member's node to
-// agree. The client sends the refused writes through that node too. If the refusal is true, that can save nothing. If
-// it is made up, the write is saved as its caller wished. Nodes of every release can do this. A node's word that the write meets an
-// accepted loss ends it too, and is checked in the same way.
+// agree. The nearest such node usually does that from its own state, which costs no second trip to the leader.
+// Failing that, the client sends the refused writes through a second node. If the refusal is true, that can save nothing. If
+// it is made up, the write is saved as its caller wished. A node's word that the write meets an accepted loss ends it
+// too, and is checked in the second way.
 
 // refusalPatience bounds one attempt to confirm refusals. It is enough for an election.
 const refusalPatience = 2 * time.Second
@@ -90,14 +91,54 @@ func sharedReason(a, b *protocol.Result) string {
 	return fmt.Sprintf("the rule %q forbids it", a.Rule)
 }
 
+// refuserSays returns the first node's word on a flight of refused writes.
+func (f *flight) refuserSays() word[*protocol.WriteReply] {
+	reply := &protocol.WriteReply{Size: f.refusals[0].position + 1}
+	for _, d := range f.refusals {
+		reply.Results = append(reply.Results, d.result)
+	}
+	return word[*protocol.WriteReply]{f.link, reply}
+}
+
+// askOpinion has the nearest node of another member judge a flight of refused writes by its own committed state. It returns what has
+// been agreed if that ends them all, and otherwise nil. A node that keeps up has committed the same entries as the refuser at about the same time.
+func (f *flight) askOpinion() *protocol.WriteReply {
+	c, m, seats := f.writer.client, refusalsMatter{f.writer.client, f.Writes}, newSeats()
+	seats[0].hold(f.link.node)
+	q := question{kind: protocol.KindReview, seat: seats[1]}
+	l := c.network.choose(&q, nil)
+	if l == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
+		return nil
+	}
+	f.draft()
+	call := &protocol.Review{MinSize: c.session.MinSize(), Request: f.request.Append(nil)}
+	for _, d := range f.refusals {
+		call.MinSize = max(call.MinSize, d.position+1)
+	}
+	q.body, q.node = call, l.node.name
+	ctx, cancel := context.WithTimeout(c.life, stallGrace+2*l.roundTrip)
+	defer cancel()
+	_, body, err := c.attempt(ctx, &q, l, nil)
+	if err != nil {
+		return nil
+	}
+	opinion, err := m.read(body)
+	if err != nil {
+		return nil
+	}
+	shared, err := m.agree(ctx, f.refuserSays(), word[*protocol.WriteReply]{l, opinion})
+	if err != nil || slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Rival == nil }) {
+		return nil
+	}
+	return shared
+}
+
 // askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
 func (f *flight) askAgain() *protocol.WriteReply {
-	c, first := f.writer.client, &protocol.WriteReply{Size: f.refusals[0].position + 1}
+	c := f.writer.client
 	patience := f.Writes[0].Call.Began() + provedPatience - c.elapsed()
-	for _, d := range f.refusals {
-		if first.Results = append(first.Results, d.result); d.proved == nil {
-			patience = refusalPatience
-		}
+	if slices.ContainsFunc(f.refusals, func(d uncheckedRefusal) bool { return d.proved == nil }) {
+		patience = refusalPatience
 	}
 	if f.sign() != nil {
 		return nil // the writes go again, and then meet that failure themselves
@@ -105,7 +146,7 @@ func (f *flight) askAgain() *protocol.WriteReply {
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
 	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true, flight: f}
-	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, word[*protocol.WriteReply]{f.link, first})
+	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, f.refuserSays())
 	if err != nil {
 		return nil
 	}
@@ -149,7 +190,10 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 	var shared *protocol.WriteReply
 	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
 	alone := isAlone()
-	sentAgain := !alone
+	if !alone {
+		shared = second.askOpinion()
+	}
+	sentAgain := !alone && shared == nil
 	if sentAgain {
 		shared = second.askAgain()
 		alone = shared == nil && isAlone()

@@ -91,6 +91,20 @@ func (f *flight) sign() (err error) {
 		f.request.Serial = f.Extras.Serial // which needs no signature
 		return nil
 	}
+	c, key := f.writer.client, f.draft()
+	ledger := c.verifier.Trust().ID()
+	if private, ok := key.(*sig.PrivateKey); ok {
+		f.request.Sign(ledger, private)
+		return nil
+	}
+	defer time.AfterFunc(slowSignature, f.writer.blameKey).Stop()
+	err = f.request.SignWith(ledger, key)
+	c.reportSigning(f.request.Key, err)
+	return err
+}
+
+// draft makes the flight's request but for its signature, and returns the key that it names.
+func (f *flight) draft() sig.Signer {
 	c := f.writer.client
 	key, number := c.profile.WriterKey, c.profile.WriterKeyNumber
 	if f.Writes[0].Governing {
@@ -103,15 +117,7 @@ func (f *flight) sign() (err error) {
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)
 	}
-	ledger := c.verifier.Trust().ID()
-	if private, ok := key.(*sig.PrivateKey); ok {
-		f.request.Sign(ledger, private)
-		return nil
-	}
-	defer time.AfterFunc(slowSignature, f.writer.blameKey).Stop()
-	err = f.request.SignWith(ledger, key)
-	c.reportSigning(number, err)
-	return err
+	return key
 }
 
 func (w *writer) blameKey() {

@@ -58,6 +58,7 @@ const (
 	KindOldWrite  // as KindWrite, for writes out of a backlog, which get only the room that new ones leave
 	KindAfter     // After, WriteReply
 	KindDate      // JSON: Date, no body
+	KindReview    // Review, WriteReply
 )
 
 // What a node sends.

@@ -112,6 +112,15 @@ func FuzzFrame(f *testing.F) {
 	})
 }
 
+func FuzzReview(f *testing.F) {
+	f.Add((&Review{MinSize: 1 << 33, Request: Raw("request")}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if again, err := reparse(ParseReview)(data); err == nil && !bytes.Equal(again, data) {
+			t.Errorf("%x reads back as %x", data, again)
+		}
+	})
+}
+
 func TestAPulseKeepsWhatItsFlagsAdd(t *testing.T) {
 	for _, sent := range []Pulse{{Crowded: true}, {Settled: 7}, {Settled: 7, Disputed: 120}, {Crowded: true, Settled: 7, Disputed: 120}} {
 		sent.Outlook, sent.Time = outlook, 99

@@ -47,6 +47,10 @@ var inputs = []input{
 		request := f.request(entry.MaxWrites, func(int) entry.Write { return create(largeKey(random.IntN(f.records)), []byte("x")) })
 		return &protocol.After{Earlier: make(protocol.RequestIDs, protocol.MaxAfter), Kind: protocol.KindWrite, Request: request.Append(nil)}
 	}},
+	{kind: protocol.KindReview, name: "conflicts with old entries", body: func(f *flooder, random *rand.Rand) protocol.Body {
+		request := f.request(entry.MaxWrites, func(int) entry.Write { return create(largeKey(random.IntN(f.records)), []byte("x")) })
+		return &protocol.Review{Request: request.Append(nil)}
+	}},
 	{kind: protocol.KindGet, name: "most keys", body: func(f *flooder, random *rand.Rand) protocol.Body {
 		return get(true, 0, protocol.MaxKeys, func() string { return smallKey(random.IntN(2 * f.records)) })
 	}},

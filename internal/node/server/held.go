@@ -53,8 +53,8 @@ func (a *answerer) hold(index, place int, claims []intake.Exception) *heldReply 
 	}
 	for _, e := range claims {
 		d := recent
-		if e.Why == intake.Earlier && !a.Pipeline.Ledger.InMemory(e.Position) {
-			d = archived
+		if e.Why == intake.Earlier {
+			d = a.depthOf(e.Position)
 		}
 		r.claims[d] = append(r.claims[d], e)
 	}

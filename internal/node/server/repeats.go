@@ -22,6 +22,13 @@ const (
 	depths
 )
 
+func (s *Server) depthOf(position uint64) depth {
+	if s.Pipeline.Ledger.InMemory(position) {
+		return recent
+	}
+	return archived
+}
+
 // review is the work of one depth that a batch's replies wait for.
 type review struct {
 	*heldReplies
