@@ -34,10 +34,14 @@ func (n *node) standBy(why func() string) (mesh *peer.Mesh, stop func(), err err
 // briefReplay is too short for a detour to be worth opening.
 const briefReplay = 250 * time.Millisecond
 
-// guideWhileRebuilding stands by during the replay that ends a repair, which may cover the whole ledger, so that clients have
-// their detours. A plain start keeps its port closed, since a node counts as up once that opens.
+// mostLostByCrash is how many entries the state store can have had only in memory. A state that is further behind is being rebuilt.
+const mostLostByCrash = 1 << 19
+
+// guideWhileRebuilding stands by during the replay that ends a repair, which may cover the whole ledger and several starts, so that
+// clients have their detours. A plain start keeps its port closed, since a node counts as up once that opens.
 func (s *session) guideWhileRebuilding() (stop func()) {
-	if s.data.State.Size() > 0 && !s.reopened || s.data.Ledger.Committed() <= s.data.State.Size() {
+	size, committed := s.data.State.Size(), s.data.Ledger.Committed()
+	if plain := size > 0 && !s.reopened && committed <= size+mostLostByCrash; plain || committed <= size {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -12,8 +12,7 @@ The wait is the replay's length, so costlier entries should make it longer, and 
 The first replay has stored a part of the state, so the next start passes for a plain one, and keeps its port closed while it replays 1.7 million entries.
 Lead D11 is akin, but is about the tail that a plain kill leaves.
 
-**A possible fix.** Go by how far the state is behind the ledger. `seeksState` in mend.go has the same test for an empty state.
-
-**Open.** No fix has been tried.
+**Fix.** The node also stands by if its state is further behind the ledger than a crash can leave it, which is 524,288 entries. The client then waits 0.5 s.
+A restart in the last part of a rebuild still passes for a plain one, and costs as much as a crash in a rush.
 
 **Test.** `scripts/known-issues path8-restart-in-replay-is-no-guide`.
