@@ -259,7 +259,7 @@ func (w *network) best(q *question, tried []*node) (best *node) {
 		if disputed := q.seat != nil && len(q.avoid) > 0; n.mute || n.outrun() && !disputed { // it may be the only third node
 			cost += 2 * time.Hour
 		}
-		if n.inDoubt {
+		if n.inDoubt || n.away() {
 			cost += 2 * time.Minute
 		}
 		if slices.Contains(q.avoid, n.name) {

@@ -15,8 +15,12 @@ import (
 // crowdMemory is for how long a node's word on that counts.
 const crowdMemory = 3 * time.Second
 
-// longestCrowdWait is for how long it excuses a node that answers no write at all.
-const longestCrowdWait = budget.Crowd
+// It excuses a node that answers no write at all only for so long. One that holds the writes may be about to save them, but
+// one that turns them away has nothing of this client's under way.
+const (
+	longestCrowdWait = budget.Crowd
+	longestBusyWait  = budget.Busy
+)
 
 // crowded needs network.mu.
 func (n *node) crowded() bool { return n.client.elapsed() < n.crowdedUntil }
@@ -30,7 +34,12 @@ func (w *network) waitsInCrowd(n *node) bool {
 			near.askedOfCrowd = err == nil
 		}
 	}
-	return n.crowded() && n.silent <= longestCrowdWait
+	return n.crowded() && n.silent <= longestCrowdWait && (n.silent <= longestBusyWait || !n.turnsAway())
+}
+
+// turnsAway tells whether n is the entry node, and has said "busy" to a new write since it last answered one.
+func (n *node) turnsAway() bool {
+	return n.client.writer.turnedAwayBy.Load() == n && n.client.network.entry.Load() == n
 }
 
 // mostDials returns how many links to a distant node may be opening at once.

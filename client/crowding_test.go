@@ -8,7 +8,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -46,7 +45,7 @@ func TestAFullPathExcusesSilenceOnlyForAWhile(t *testing.T) {
 	})
 }
 
-// Between "busy" and the next copy the node owes nothing, so its silence is counted afresh and never reaches budget.Crowd.
+// Between "busy" and the next copy the node owes nothing, but its silence must not be counted afresh.
 func TestClientLeavesANodeWhosePathIsFullAndWhichKeepsSayingBusy(t *testing.T) {
 	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
 		const fault = 6 * time.Second
@@ -61,8 +60,9 @@ func TestClientLeavesANodeWhosePathIsFullAndWhichKeepsSayingBusy(t *testing.T) {
 				}
 			}
 		})
-		_, wait := save(t, c, record(1))
-		known.Bug(t, "client-stays-with-busy-node", func() error { return known.Excess("the wait", wait, budget.Bound, fault+time.Second) })
+		if _, wait := save(t, c, record(1)); wait > budget.Bound {
+			t.Errorf("the write waited %v", wait)
+		}
 	})
 }
 

@@ -21,7 +21,7 @@ func TestSessionNeverGoesBackward(t *testing.T) {
 			if call.Kind != protocol.KindGet || call.node == "n1" {
 				return false
 			}
-			if asked := must(protocol.ParseGet(call.Body)); asked.MinSize <= saved.Position {
+			if asked := must(protocol.ParseGet(call.Body)); len(asked.Keys) > 0 && asked.MinSize <= saved.Position { // a probe reads nothing
 				t.Errorf("the read asks for size %d", asked.MinSize)
 			}
 			call.reply(&protocol.GetReply{Size: saved.Position, Values: [][]byte{nil}})

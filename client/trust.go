@@ -28,7 +28,7 @@ func (w *network) pickReader(entry *node) *node {
 	}
 	reader := entry
 	for _, n := range w.nodes {
-		fit := n.trusted && n.led() && n.avoidUntil == 0 && nearAs(n, entry.roundTrip) && !w.lost(n)
+		fit := n.trusted && n.led() && n.avoidUntil == 0 && !n.away() && nearAs(n, entry.roundTrip) && !w.lost(n)
 		if fit && (reader == entry || n.lot < reader.lot) {
 			reader = n
 		}

@@ -25,6 +25,8 @@ const (
 	AnsweringWarmUp = 3 * WarmUp
 	// Crowd takes the place of Stall for a near node which says that its path to the leader is full, if all others are far.
 	Crowd = 4 * time.Second
+	// Busy takes the place of Crowd if that node turns the writes away.
+	Busy = 900 * time.Millisecond
 
 	// Stranded is for how long no node in reach must serve the client before it opens two detours.
 	Stranded = 250 * time.Millisecond

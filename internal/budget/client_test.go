@@ -24,6 +24,7 @@ func TestOneFaultAtAClientFitsTheBound(t *testing.T) {
 		"that happens again and again":                          {Ping, Trip, LongestSpare, ClientTick, newConnection, Trip, Commit},
 		"its only node is near, and the first dial is lost too": {Ping, LongestSpare, ClientTick, ClientDial, Commit},
 		"its near node answers pings and no writes":             {Stall, ClientTick, farProbe, Grace, ClientTick, Trip, Commit},
+		"its near node's path is full, and it says busy":        {Busy, ClientTick, farProbe, Grace, Trip, Commit},
 	} {
 		t.Run(fault, func(t *testing.T) { fits(t, steps...) })
 	}

@@ -514,13 +514,15 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A stale read went backward on a profile that could not be written](client/unstored-session-goes-back.md)
 - [A revoked key's repeat of a saved write is told "not now"](client/revoked-repeat-not-now.md)
 - [A node that replayed its ledger after damage carried no detours](client/core7-replaying-node-is-no-guide.md)
-- [A client stays with a node that keeps saying "busy" (open)](client/client-stays-with-busy-node.md)
+- [A client stays with a node that keeps saying "busy"](client/client-stays-with-busy-node.md)
 - [Writes that are given up quickly push a client's expiries ahead, and a late copy then overwrites a confirmed write](client/core8-cancelled-writes-push-expiry.md)
 - [A running gateway went back on a read-only profile](client/cli8-read-only-session-goes-back.md)
 - [A writer key can hold off its own revocation, and stop its member's other keys](client/core8-fences-block-revocation.md)
 - [One client's timeouts shut a second client of that profile out of a record](client/core8-fences-starve-second-client.md)
 - [After an accepted loss, a checked feed stalls though a majority is up](client/op8-feed-past-loss-never-agrees.md)
-- [A node that is restarted while it rebuilds its state carries no detours (open)](client/path8-restart-in-replay-is-no-guide.md)
+- [A node that is restarted while it rebuilds its state carries no detours](client/path8-restart-in-replay-is-no-guide.md)
+- [A node that came back made its own clients late](client/return-makes-clients-late.md)
+- [A client stayed with the leader over a path that turned slow](client/stays-on-slow-path.md)
 - [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)
 - [A saved repeat becomes a wrong call on a full disk](client/cli8-attempt-forgotten-on-full-disk.md)
 - [A feed to a file is refused after a recovery that lost nothing](client/cli8-list-feed-refused-after-recovery.md)

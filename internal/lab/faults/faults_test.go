@@ -48,7 +48,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "wrong-start", office: true}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
 		{scenario: "detours"}, {scenario: "detours", voters: 7}, {scenario: "forgetful", regions: 80 * time.Millisecond},
 		{scenario: "dishonest", duration: 8 * time.Second, voters: 4}, {scenario: "turncoat", voters: 4},
-		{scenario: "failed-syncs", duration: 15 * time.Second},
+		{scenario: "failed-syncs", duration: 15 * time.Second}, {scenario: "return", regions: 80 * time.Millisecond},
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 		{scenario: "lossy", packets: true, strands: true},
 	} {

@@ -88,6 +88,7 @@ var scenarios = map[string]scenario{
 	"policed":      {round: policed, packets: true},
 	"cut-off":      {round: cutOff, packets: true},
 	"reroute":      {round: reroute},
+	"return":       {round: returning},
 	"flood":        {round: flood},
 	"long-outage":  {round: longOutage},
 	"outage":       {round: outage},
@@ -124,6 +125,7 @@ func sales(l *local, round int) {
 
 // mixed strikes up to three faults that overlap, often during a vote.
 func mixed(l *local, round int) {
+	l.sometimesReturn(round)
 	switch l.draw.IntN(20) {
 	case 0:
 		blackout(l, round)

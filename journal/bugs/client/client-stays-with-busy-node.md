@@ -1,4 +1,4 @@
-# A client stays with a node that keeps saying "busy" (open)
+# A client stays with a node that keeps saying "busy"
 
 **Found by** [half an hour of the fault suite between regions](../../checks/half-hour-between-regions.md), with waits of up to 5.8 s.
 
@@ -17,6 +17,9 @@ These are the worst waits with fake nodes, of which the near one answers after 0
 In the third row it also confirms reads at once, which `investigate` takes for a node that drains a backlog.
 The first two rows fit what the long run's clients were told, but that run was not repeated with a trace. Its waits beside deaf or wiped nodes have no known cause.
 
-**No fix has been tried.** To count silence across the pauses would still leave 4.5 s. To leave sooner risks [keeping a full path full](../links/full-link.md#causes-that-are-fixed).
+**Fix.** A node that has turned a new write away counts as silent until it answers one, through the pauses too. A full path excuses that for 0.9 s, where it excuses a node that holds the writes for 4 s.
+To count the silence alone would have left 4.5 s.
 
-**Test.** `TestClientLeavesANodeWhosePathIsFullAndWhichKeepsSayingBusy` is expected to fail.
+**What remains.** In the last two rows the node saves some writes, so the client stays. To leave then risks [keeping a full path full](../links/full-link.md#causes-that-are-fixed). Those waits belong to `full-link`.
+
+**Test.** `TestClientLeavesANodeWhosePathIsFullAndWhichKeepsSayingBusy`.
