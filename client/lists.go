@@ -46,6 +46,7 @@ type Item struct {
 	Lapsed         bool       `json:"offer_lapsed,omitempty"`    // of a bill, as in Bill
 	ClocksDisagree bool       `json:"clocks_disagree,omitempty"` // on either of those
 	For            []string   `json:"for,omitempty"`             // the members, since succeeded, from whose lists it comes
+	Duty           string     `json:"duty,omitempty"`            // from Due: what kind of work it is
 	Sealed
 	Bill        *trade.Bill    `json:"bill,omitempty"`
 	Credit      *trade.Credit  `json:"credit,omitempty"`
@@ -59,6 +60,9 @@ type ListPage struct {
 	Position uint64 `json:"position"`
 	Items    []Item `json:"items"`
 	Next     string `json:"next,omitempty"` // empty at the end
+	// These two are from Due.
+	Duties []DutyCount `json:"duties,omitempty"` // on all pages, where that is not 0
+	Omits  string      `json:"omits,omitempty"`  // the work that could not be read, if any, and why
 }
 
 // List reads one page of a member's list. A successor's includes those of the members that it has succeeded.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater.example/tidewater/client/internal/book"
 	"tidewater.example/tidewater/entry"
@@ -42,8 +43,25 @@ type SearchQuery struct {
 	Since, Until entry.Time
 	After        string // the Next of the page before
 	Limit        int    // the default and the most is 1,000
-	// Progress, if set, is called between the pages of the feed that the book has to take in first.
+	// Progress, if set, is called each second while the book takes in the feed.
 	Progress func(reached, target uint64)
+}
+
+// SetPeriod sets Since and Until from days in UTC, which both count, or RFC 3339 times. An empty text sets no bound.
+func (q *SearchQuery) SetPeriod(since, until string) (err error) {
+	if day, notDay := time.Parse(time.DateOnly, since); notDay == nil {
+		q.Since = entry.TimeOf(day)
+	} else if since != "" {
+		if q.Since, err = trade.ParseExpiry(since); err != nil {
+			return errorf(WrongCall, trade.RuleMalformed, "since %.40q: %v", since, err)
+		}
+	}
+	if until != "" {
+		if q.Until, err = trade.ParseExpiry(until); err != nil {
+			return errorf(WrongCall, trade.RuleMalformed, "until %.40q: %v", until, err)
+		}
+	}
+	return nil
 }
 
 // Match is a bill or credit that a search has found, as its latest event in the member's feed has left it.
@@ -78,7 +96,8 @@ type SearchPage struct {
 }
 
 // Search finds bills and credits in the member's book, a cache in its profile, which it first brings up to date from the feed.
-// For a new profile that takes as long as reading the feed, unless ctx ends; a later call goes on from there. An auditor's book has every member's documents.
+// For a new profile that takes as long as reading the feed. If ctx ends first, the error's rule is RuleBook, and the open client goes on with it.
+// An auditor's book has every member's documents.
 func (c *Client) Search(ctx context.Context, read Read, query SearchQuery) (*SearchPage, error) {
 	filter, party, err := query.filter(c.profile.Auditor)
 	if err != nil {

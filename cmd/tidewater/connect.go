@@ -131,8 +131,7 @@ func (a *app) loadProfileWith(options client.Options) (*client.Profile, error) {
 // reading gives a command the flags of every read, and runs it with a client, within --timeout.
 func (a *app) reading(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, read client.Read, args []string) error) *cobra.Command {
 	var read client.Read
-	cmd.Flags().BoolVar(&read.Stale, "stale", false, "take any node's answer that is not behind this profile's session")
-	cmd.Flags().StringVar(&read.Node, "node", "", "the node to ask")
+	readFlags(cmd, &read)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return a.using(read.Node, func(c *client.Client) error {
 			ctx, cancel := a.bounded(cmd)
@@ -141,6 +140,11 @@ func (a *app) reading(cmd *cobra.Command, run func(ctx context.Context, c *clien
 		})
 	}
 	return cmd
+}
+
+func readFlags(cmd *cobra.Command, read *client.Read) {
+	cmd.Flags().BoolVar(&read.Stale, "stale", false, "take any node's answer that is not behind this profile's session")
+	cmd.Flags().StringVar(&read.Node, "node", "", "the node to ask")
 }
 
 // profile returns the folder that --as names.

@@ -26,6 +26,7 @@ func (a *app) feedCommand() *cobra.Command {
 It stops at what had been saved when it began, unless --follow is given.
 
 With --json the output is {"events": [...], "next": N}, and with --follow too it is one event a line.
+In a member's feed, each event's "after" has the bills, credit and drawing as the event has left them.
 
 --cursor moves on only past events that are known to be handled: those that --exec has taken with success,
 or that are stored in a file or shown on a terminal. Nothing tells what the reader of a pipe has handled,
@@ -51,6 +52,7 @@ If it is emptied, as by logrotate's copytruncate, all the events that it held co
 			if !*all && !c.Profile().Auditor {
 				query.Member = cmp.Or(query.Member, c.Profile().Name)
 			}
+			query.States = query.Member != "" && (a.json || *handler != "")
 			reader, err := feed.Open(cmd.Context(), c, query, *cursor)
 			if errors.Is(err, feed.ErrCursor) {
 				return wrongCall("%w", err)

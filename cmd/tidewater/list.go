@@ -26,7 +26,17 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		cmd.Flags().BoolVar(&issued, "issued", false, "list the bills that you have issued, in every state")
 		cmd.MarkFlagsMutuallyExclusive("awaiting", "issued")
 	}
+	due := false
+	if kind == 0 {
+		cmd.Flags().BoolVar(&due, "due", false, "list all that waits for you, with what is due first: approvals, offers that you must pay, and drawings")
+		cmd.MarkFlagsMutuallyExclusive("awaiting", "issued", "due")
+	}
 	return a.listing(cmd, &query, func(ctx context.Context, c *client.Client, read client.Read) (*client.ListPage, error) {
+		if due && query.Member != "" {
+			return nil, wrongCall("--due lists only your own work, so leave out --member")
+		} else if due {
+			return c.Due(ctx, read, client.DueQuery{After: query.After, Limit: query.Limit})
+		}
 		if issued {
 			return c.Issued(ctx, read, query)
 		}
@@ -52,9 +62,13 @@ func (a *app) listing(cmd *cobra.Command, query *client.ListQuery, list func(con
 		}
 		return a.print(page, func(w io.Writer) {
 			for _, item := range page.Items {
-				fmt.Fprintln(w, item.Summary+onlyIf(len(item.For) > 0, " (in the name of "+strings.Join(item.For, " and ")+")"))
+				fmt.Fprintln(w, onlyIf(item.Duty != "", item.Duty+": ")+item.Summary+onlyIf(len(item.For) > 0, " (in the name of "+strings.Join(item.For, " and ")+")"))
 			}
 			fmt.Fprintf(w, "%d listed, as of position %d.\n", len(page.Items), page.Position)
+			for _, duty := range page.Duties {
+				fmt.Fprintf(w, "%8d  %s\n", duty.Count, duty.Duty)
+			}
+			fmt.Fprint(w, onlyIf(page.Omits != "", "Not listed: "+page.Omits+".\n"))
 			writeNext(w, "after", page.Next)
 		})
 	})

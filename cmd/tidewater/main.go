@@ -61,7 +61,7 @@ func (a *app) commands() []*cobra.Command {
 		a.demoCommand(), a.upCommand(), a.downCommand(), a.statusCommand(), a.nodeCommand(),
 
 		// Trade.
-		a.billCommand(), a.creditCommand(), a.recordCommand(), a.instructionCommand(), a.listCommand(0), a.feedCommand(), a.parcelCommand(),
+		a.billCommand(), a.creditCommand(), a.recordCommand(), a.instructionCommand(), a.listCommand(0), a.searchCommand(), a.feedCommand(), a.parcelCommand(),
 
 		// Governance.
 		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.draftCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(), a.recoverCommand(),

@@ -12,7 +12,7 @@ import (
 // No index finds a part of a number, so a search reads a short line of every document. SQLite would take over half a second
 // to filter and count a million rows. So lines are stored in blocks, and Go reads them.
 
-// blockLines fills most of a page with usual numbers. It is also the bits of one word, in which a search marks a customer's lines.
+// blockLines fills most of a page with usual numbers. It is also the bits of one word, which marks a customer's lines.
 const blockLines = 64
 
 // line is stored as its kind, its state, its date in 8 bytes, the length of its number in one, and the number.

@@ -66,10 +66,7 @@ func (s *search) scan(t *txn) {
 	}
 	marked := map[int64]uint64{}
 	for _, party := range s.Customers {
-		t.each(func(row *sqlite3.Stmt) {
-			block, index := placeOf(row.ColumnInt64(0))
-			marked[block] |= 1 << index
-		}, "SELECT serial FROM customers WHERE party = ?", party)
+		t.each(func(row *sqlite3.Stmt) { marked[row.ColumnInt64(0)] |= uint64(row.ColumnInt64(1)) }, "SELECT block, marked FROM customers WHERE party = ?", party)
 	}
 	for _, block := range slices.Backward(slices.Sorted(maps.Keys(marked))) {
 		t.each(func(row *sqlite3.Stmt) { s.scanBlock(t, row, marked[block]) }, "SELECT number, lines FROM blocks WHERE number = ?", block)

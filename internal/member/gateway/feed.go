@@ -33,6 +33,7 @@ func (c *call) query(in *feedQuery) (client.Query, error) {
 	if !in.All && !own.Auditor {
 		query.Member = cmp.Or(in.Member, own.Name)
 	}
+	query.States = query.Member != ""
 	if in.Member != "" && (in.All || entry.CheckName(in.Member) != nil) {
 		return query, malformed(`give either a member's name or "all"`)
 	}

@@ -37,6 +37,7 @@ func TestGateway(t *testing.T) {
 		w.stepsAndEvidence(t)
 		w.forms(t)
 		w.cargo(t)
+		w.search(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)

@@ -35,6 +35,7 @@ func (w *world) offers(t *testing.T) {
 	step("bank3", "offer", binding)
 	step("shipper4", "take")
 	expect(t, w.as("shipper4").ok(t, "/v1/lists/purchases", nil)["items"].([]any)[0].(object), object{"id": id})
+	expect(t, w.as("shipper4").ok(t, "/v1/lists/due", nil)["items"].([]any)[0].(object), object{"id": id, "duty": "payment"})
 	step("bank3", "paid")
 	expect(t, w.as("bank3").ok(t, "/v1/bills/show?id="+id, nil), object{"holder": "shipper4:c7", "endorsee": "shipper4:c7", "offer": nil})
 	step("shipper4", "surrender-for-paper")

@@ -8,12 +8,14 @@ import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
 import { reminders } from "./reminders";
+import { searchPage } from "./search";
 import { forgetToken, keepToken } from "./token";
 import { workPage } from "./work";
 
 const pages = new Map<string, (visit: Visit) => Content>([
   ["network", networkPage],
   ["work", workPage],
+  ["search", searchPage],
   ["document", documentPage],
   ["approvals", approvalsPage],
   ["approval", approvalPage],
@@ -21,7 +23,7 @@ const pages = new Map<string, (visit: Visit) => Content>([
   ["proposal", proposalPage],
 ]);
 
-const tabs = { network: "Network", work: "Our documents", approvals: "Approvals", document: "Look up", proposals: "Proposals" };
+const tabs = { network: "Network", work: "Our documents", approvals: "Approvals", search: "Search", document: "Look up", proposals: "Proposals" };
 
 function header(...content: Content[]): Content {
   return h("header", "", h("div", "row", h("span", "brand", h("img", { src: "mark.svg", alt: "", width: "28", height: "28" }), "Tidewater"), content));

@@ -9,7 +9,7 @@ export type Kind = keyof typeof kinds;
 
 export const documentLink = (kind: string, id: string) => link(address("document", { kind, id }), id);
 
-export function titleOf(bill: Bill): string {
+export function titleOf(bill: Pick<Bill, "endorsee" | "straight" | "named">): string {
   if (!bill.endorsee) return bill.straight ? "no consignee" : "in blank";
   if (bill.straight) return `consigned to ${bill.endorsee}`;
   return bill.named ? `endorsed to ${bill.endorsee} alone` : `to the order of ${bill.endorsee}`;

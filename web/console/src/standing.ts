@@ -15,7 +15,7 @@ export const clockWarning = (disagree?: boolean) =>
   disagree && notice("warn", "The clocks disagree.", "Ledger time and another clock give different answers on whether this deadline has passed. Do not pay on either.");
 
 /** offerOf tells of a bill's offer, such as "to bank2 against payment, until …". */
-export function offerOf({ offer }: Bill, lapsed?: boolean): string | undefined {
+export function offerOf({ offer }: Pick<Bill, "offer">, lapsed?: boolean): string | undefined {
   if (!offer) return undefined;
   const terms = [`to ${offer.to}`, offer.endorse && "with its title", offer.against_payment && "against payment"].filter(Boolean).join(" ");
   const unwinder = offer.holder_unwinds ? "holder" : offer.recipient_unwinds && "recipient";

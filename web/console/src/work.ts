@@ -1,11 +1,11 @@
-import { type Credit, Failure, get, type Item, type ListPage, type Purchases, type Step } from "./api";
+import { type BillStanding, type Credit, type CreditStanding, type DutyCount, get, type Item, type ListPage, type Step } from "./api";
 import { firstWaiting, waitingNotice } from "./approvals";
 import { address, card, type Column, type Content, h, link, notice, quiet, table } from "./dom";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { documentLink, titleOf } from "./particulars";
 import { awaited, clockWarning, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
 import { askSteps, loadSteps, stepButtons } from "./steps";
-import { capital, moment, percent, sentence } from "./words";
+import { capital, moment, percent, plural, sentence } from "./words";
 
 export function workPage(visit: Visit): Content {
   const { name } = visit.about;
@@ -39,37 +39,34 @@ function judge({ id, drawing, credit, for: leavers }: Item): Promise<Step[]> | S
   return credit && leavers ? askSteps({ kind: "credit", id }) : [];
 }
 
-/** loadPurchases gives, for a member that has left, the reason why they cannot be read. */
-async function loadPurchases(): Promise<{ items: Item[]; unread?: string }> {
-  try {
-    return { items: (await get<Purchases>("lists/purchases")).items ?? [] };
-  } catch (error) {
-    if (error instanceof Failure && error.problem.rule === "member-left") return { items: [], unread: error.message };
-    throw error;
-  }
-}
+const dutyNouns: Record<string, string> = {
+  payment: "offer to pay", drawing: "drawing", offer: "offer to answer", surrender: "surrender", credit: "credit", lapsed: "lapsed item",
+};
+
+/** tally counts the work on all pages, in the order in which it is listed. */
+const tally = (duties: DutyCount[]) => duties.map(({ duty, count }) => (dutyNouns[duty] ?? duty).replace(/^(lapsed )?\w+/, (noun) => plural(count, noun))).join(", then ");
 
 /** awaiting gathers every kind of work in one place, which is the only one that may say that there is none. */
 function awaiting(visit: Visit): Content {
   const { name } = visit.about;
   async function load() {
-    const [page, purchases, instructions] = await Promise.all([loadPage(visit, "awaiting"), loadPurchases(), firstWaiting()]);
-    const unlisted = purchases.items.filter(({ id }) => !page.items.some((item) => item.bill && item.id === id));
-    const items = await Promise.all([...unlisted, ...page.items].map(async (item): Promise<Row> => ({ ...item, judged: await judge(item) })));
+    const [page, instructions] = await Promise.all([get<ListPage>("lists/due", { without_approvals: "true", limit: 25, after: placeOf(visit, "awaiting") }), firstWaiting()]);
+    const items = await Promise.all((page.items ?? []).map(async (item): Promise<Row> => ({ ...item, judged: await judge(item) })));
     const drawnOn = [...new Set(items.flatMap(({ drawing }) => (drawing ? [drawing.credit] : [])))];
     // The position moves with every write to the ledger, and would redraw the page for nothing.
     const credits = await Promise.all(drawnOn.map(async (id) => ({ ...(await get<Credit>("credits/show", { id })), position: 0 })));
-    return { items, credits, instructions, unread: purchases.unread, next: page.next };
+    return { items, credits, instructions, totals: page.duties ?? [], unread: page.omits, next: page.next };
   }
-  return live(visit, 3, load, ({ items, credits, instructions, unread, next }) => {
+  return live(visit, 3, load, ({ items, credits, instructions, totals, unread, next }) => {
     const duties = (item: Row) => awaited(item, name, item.judged, credits.find(({ id }) => id === item.drawing?.credit)).map((duty) => h("p", "", h("strong", "", duty)));
     const none = items.length === 0 && emptyPage(visit, "awaiting", next, instructions.some.length > 0 || instructions.more || unread ? undefined : "No document or approval is waiting.");
     return [
       instructions.some.map(waitingNotice),
       instructions.more && h("p", "", link(address("approvals"), "More writes wait for approval")),
+      totals.length > 0 && quiet(`What is due first comes first: ${tally(totals)}.`),
       items.length > 0 && table(items, columns("Particulars, and what is awaited", duties)),
       none && quiet(none),
-      unread && notice("warn", "Offers that you have taken are not listed.", sentence(unread)),
+      unread && notice("warn", "Not all is listed.", sentence(`This list lacks ${unread}`)),
       pager(visit, "awaiting", next),
     ];
   });
@@ -84,7 +81,9 @@ function columns<Listed extends Item>(heading: string, more: (item: Listed) => C
   ];
 }
 
-function particulars({ bill, credit, drawing, summary, offer_lapsed }: Item): string {
+type Described = Pick<Item, "drawing" | "summary" | "offer_lapsed"> & { bill?: BillStanding; credit?: CreditStanding };
+
+export function particulars({ bill, credit, drawing, summary, offer_lapsed }: Described): string {
   const join = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join("; ");
   if (bill) return join(`Held by ${bill.holder}`, titleOf(bill), bill.pledged && "pledged", bill.credit && `locked under ${bill.credit}`, bill.offer && `offered ${offerOf(bill, offer_lapsed)}`);
   if (drawing) return `Drawing ${drawing.drawing} for ${percent(drawing.share)}, by ${drawing.presenter}`;

@@ -72,7 +72,7 @@ test("a buyer who has taken an offer is told to pay before it lapses", async () 
   assert.match(await awaiting(page), /BOUGHT[^]*taken, until[^]*Pay its holder/);
   await picture(page, "purchase");
   // These nodes share one clock, so the test puts the word that clocks disagree into the gateway's answer.
-  await page.route(/lists\/purchases/, async (route) => {
+  await page.route(/lists\/due/, async (route) => {
     const { items } = (await (await route.fetch()).json()) as { items: object[] };
     await route.fulfill({ json: { items: items.map((item) => ({ ...item, clocks_disagree: true })) } });
   });
@@ -92,7 +92,7 @@ test("a member that has left sees what awaits it, and is told what it can no lon
   network.as("bank2", "bill", "offer", id, "--to", "insurer3");
   const { proposal } = network.as<{ proposal: string }>("bank2", "propose", "member", "--remove", "insurer3");
   for (const member of ["bank1", "bank2", "bank3", "bank4", "bank5", "shipper1", "shipper2"]) network.as(member, "vote", proposal, "yes");
-  assert.match(await awaiting(await signIn(await network.gateway("insurer3"), undefined, "#work")), /shipper1\/LEFT[^]*Offers that you have taken are not listed/);
+  assert.match(await awaiting(await signIn(await network.gateway("insurer3"), undefined, "#work")), /shipper1\/LEFT[^]*This list lacks the offers that you have taken/);
 });
 
 test("the Network page says so when the gateway's HSM cannot sign", async (t) => {

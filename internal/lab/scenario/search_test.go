@@ -1,0 +1,106 @@
+package scenario
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"testing"
+)
+
+func TestAClerkSearchesAndSeesWhatIsDue(t *testing.T) {
+	d := newDesk(t)
+	d.write("doc", "a document")
+	d.script(`
+		shipper1 0 bill issue --file doc --number A1 --blank --holder bank1:acme
+		shipper1 0 bill issue --file doc --number A2 --blank --holder bank1:acme
+		shipper1 0 bill issue --file doc --number B1 --blank --holder bank2
+		bank1    0 bill transfer shipper1/A2 --to bank3
+		bank2    0 bill offer shipper1/B1 --to bank1
+		bank1    0 credit issue --file doc --number LC1 --beneficiary shipper2 --expiry 2099-01-01
+		shipper2 0 credit present bank1/LC1 --percent 10 --drawing 1
+		bank1    0 search --customer acme => 2 listed of 2 found
+		bank1    0 search --customer acme --state elsewhere => last seen
+		bank1    0 search --number 1 --kind bill --since 2020-01-01 --limit 1 => 1 listed of 2 found
+		bank1    0 search --until 2020-01-01 => 0 found
+		bank1    0 search --ephemeral --stale => 4 found
+		bank1    2 search --state lost => not a state
+		bank1    2 search --since 01/02/2027 => YYYY-MM-DD
+		bank1    2 search --kind record => bill or credit
+		bank1    0 list --due => drawing: drawing 1
+		bank1    2 list --due --member bank2 => your own`)
+	d.shell("bank1", `tidewater member key add "$PWD/second"`, 0)
+	d.script(`
+		bank1    0 member controls --needs-approval bill.pledge
+		bank1    3 bill pledge shipper1/A1`)
+	var duties []any
+	for after, more := "", true; more; more = after != "" {
+		page := d.json("bank1", "list --due --limit 1 --after '"+after+"'", 0)
+		duties, after = append(duties, page.Items[0]["duty"]), page.Next
+	}
+	d.equal("page by page", duties, "[approval drawing offer]")
+}
+
+// Each search is a process of its own. Some are killed, and the book is deleted under others.
+func TestProcessesShareOneBook(t *testing.T) {
+	d := newDesk(t)
+	const rounds, bills = 4, 300
+	for round := 1; round <= rounds; round++ {
+		lines := ""
+		for n := range bills {
+			lines += fmt.Sprintf(`{"document": {"transportDocumentReference": "R%d-%d"}, "holder": "bank1:c%d", "blank": true}`+"\n", round, n, n%3)
+		}
+		d.write("bills.jsonl", lines)
+		d.shell("shipper1", "tidewater bill issue --from bills.jsonl", 0)
+		var group sync.WaitGroup
+		group.Go(func() {
+			_ = d.command("bank1", fmt.Sprintf(`tidewater search & sleep 0.0%d; kill -9 $!; [ %[1]d = 3 ] || rm -rf "$TIDEWATER_AS/book"`, 1+round)).Run()
+		})
+		for range 3 {
+			group.Go(func() {
+				var page struct{ Total int }
+				text, err := d.command("bank1", "tidewater search --json --customer c1").Output()
+				if err != nil || json.Unmarshal(text, &page) != nil || page.Total != round*bills/3 {
+					t.Errorf("in round %d a search finds %d: %v", round, page.Total, err)
+				}
+			})
+		}
+		group.Wait()
+	}
+}
+
+func TestABackOfficeMirrorsItsBookFromTheFeedAlone(t *testing.T) {
+	d := newDesk(t)
+	d.write("doc", "a document")
+	d.script(`
+		shipper1 0 bill issue --file doc --number A --endorsee shipper2 --holder shipper2
+		shipper2 0 bill endorse shipper1/A --blank
+		bank1    0 credit issue --file doc --number LC --beneficiary shipper2 --nominated bank2 --expiry 2099-01-01
+		shipper2 0 credit present bank1/LC --percent 10 --drawing 1 --bill shipper1/A
+		bank2    0 credit honour bank1/LC --drawing 1
+		bank1    0 credit reimburse bank1/LC --drawing 1
+		bank1    0 bill pledge shipper1/A`)
+	var feed struct {
+		Events []struct{ After []map[string]map[string]any }
+	}
+	if err := json.Unmarshal(must(d.command("bank1", "tidewater feed --json").Output()), &feed); err != nil {
+		t.Fatal(err)
+	}
+	mirror := map[string]map[string]any{}
+	for _, event := range feed.Events {
+		for _, state := range event.After {
+			for kind, fields := range state {
+				mirror[kind] = fields
+			}
+		}
+	}
+	for kind, id := range map[string]string{"bill": "shipper1/A", "credit": "bank1/LC"} {
+		var shown map[string]any
+		if err := json.Unmarshal(must(d.command("bank1", "tidewater "+kind+" show --json "+id).Output()), &shown); err != nil || len(mirror[kind]) < 8 {
+			t.Fatalf("the mirror has %v: %v", mirror[kind], err)
+		}
+		for field, value := range mirror[kind] {
+			d.equal(kind+"'s "+field, value, fmt.Sprint(shown[field]))
+		}
+	}
+	d.equal("the drawing", []any{mirror["drawing"]["state"], mirror["drawing"]["reimbursed_by"]}, "[honoured [bank1]]")
+}
