@@ -35,7 +35,8 @@ func TestAClerkSearchesAndSeesWhatIsDue(t *testing.T) {
 	var duties []any
 	for after, more := "", true; more; more = after != "" {
 		page := d.json("bank1", "list --due --limit 1 --after '"+after+"'", 0)
-		duties, after = append(duties, page.Items[0]["duty"]), page.Next
+		duties = append(duties, page.Items[0]["duty"])
+		after, _ = page.Next.(string)
 	}
 	d.equal("page by page", duties, "[approval drawing offer]")
 }
