@@ -208,6 +208,10 @@ func TestEachEventOfAFeedSaysWhatStateItLeft(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("the feed says\n%q, and not\n%q", got, want)
 	}
+	var decoded []client.Event
+	if err := json.Unmarshal(must(json.Marshal(events)), &decoded); err != nil || !reflect.DeepEqual(decoded[7].After, events[7].After) {
+		t.Errorf("a program reads the events' JSON as %+v: %v", decoded, err)
+	}
 	// Neither the size of pages, nor what the client remembers, may show. The carrier sees only some of the credit's events.
 	for _, member := range []string{"bank1", "shipper1"} {
 		whole := string(must(json.Marshal(r.statesOf(member, 0, false))))

@@ -3,8 +3,15 @@ package scenario
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
 func TestAClerkSearchesAndSeesWhatIsDue(t *testing.T) {
@@ -104,4 +111,29 @@ func TestABackOfficeMirrorsItsBookFromTheFeedAlone(t *testing.T) {
 		}
 	}
 	d.equal("the drawing", []any{mirror["drawing"]["state"], mirror["drawing"]["reimbursed_by"]}, "[honoured [bank1]]")
+}
+
+func TestABookForgetsWhatARecoveryHasMadeVoid(t *testing.T) {
+	d := newDesk(t)
+	d.write("doc", "a document")
+	d.script(`
+		shipper1 0 bill issue --file doc --number KEPT --blank --holder bank1
+		auditor1 0 bill show shipper1/KEPT --node n3`)
+	d.equal("stopping", d.Stop("n3"), nil)
+	d.script(`
+		shipper1 0 bill issue --file doc --number LOST --blank --holder bank1
+		bank1    0 bill surrender shipper1/KEPT --for delivery
+		bank1    0 search => 2 found; KEPT is surrendered`)
+	running := must(client.Open(d.Profile("bank1"), client.Options{Timeout: time.Minute}))
+	defer running.Close()
+	d.equal("before", must(running.Search(d.Context(), client.Read{}, client.SearchQuery{})).Total, 2)
+	d.shell("bank1", "net="+d.Dir+"; tidewater down --dir $net && rm -r $net/nodes/n[12] $net/platform/n[12].* && tidewater recover --dir $net", 0)
+	recovered := must(localnet.Open(d.Dir, localnet.Options{Binary: localnettest.Binary(t)}))
+	t.Cleanup(func() { must(0, recovered.Down()) })
+	d.shell("bank1", "tidewater up --dir "+d.Dir, 0)
+	d.script(`
+		shipper1 0 bill issue --file doc --number NEW --blank --holder bank1 --timeout 1m
+		bank1    0 search => 2 found; KEPT is active; NEW is active`)
+	d.equal("for a client that stayed open", must(running.Search(d.Context(), client.Read{}, client.SearchQuery{State: "active"})).Total, 2)
+	d.equal("books", len(must(os.ReadDir(filepath.Join(d.Profile("bank1"), "book")))), 1)
 }

@@ -117,6 +117,10 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 
 	c.run(0, "", as("bank1", "bill", "surrender", "shipper1/R1", "--for", "amendment")...)
 	c.run(0, "", as("shipper1", "bill", "accept", "shipper1/R1")...)
+	// The state that the surrender left cannot be followed from a lost issue, and neither the feed nor the book stops for that.
+	c.run(0, `"later":true`, as("bank1", "feed", "--json", "--from", fmt.Sprint(lost.End))...)
+	c.run(0, "bill shipper1/R1 is void at version 3", as("bank1", "search")...)
+	c.run(0, fmt.Sprint("accepted the loss of ", lost), as("bank1", "search")...)
 	issue := []string{"bill", "issue", "--file", request("coffee"), "--number", "R1", "--blank", "--holder", "bank1"}
 	c.run(2, "name the version, which is 3", as("shipper1", issue...)...)
 	c.run(0, "", as("shipper1", append(issue, "--version", "3")...)...)
