@@ -49,4 +49,19 @@ The date is the day on which a document entered the book. It never changes, so p
 
 ## Measured
 
-MEASURED
+Three nodes, the gateway and the commands shared two cores of a busy machine. One bank held a million bills, for 50,000 customers. These are the median and the worst of 15 searches, in ms.
+
+| search | matches | gateway | command, with its start |
+|---|---|---|---|
+| a customer | 20 | 7, 8 | 42, 56 |
+| no filter | 1,000,000 | 77, 116 | 102, 126 |
+| a rare part of a number | 120 | 85, 101 | 119, 148 |
+| a common part | 1,000,000 | 88, 104 | 119, 132 |
+| a state and a date | 1,000,000 | 80, 87 | 115, 127 |
+
+The first search took 91 s to fill that book, of 235 MB. The gateway never held more than 55 MB.
+
+Then `bench` offered 3,000 writes a second for 30 s, and the leader was killed three times. A bank searched 414 times meanwhile, and the slowest took 0.45 s. Its book of 9,028 documents
+was the same as one filled anew, and agreed with the nodes' list of its 3,234 bills. States made `feed --json` slower, in single runs: from 0.73 to 1.47 s for a bank's 19,210 events, and from 0.88 to 2.66 s for a shipper's 36,886.
+That leaves out the first search after each kill, which was not timed.
+
