@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -104,6 +105,9 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 			if outcomes, err = nil, p.Takes(); err != nil {
 				w.count("writes turned away")
 				continue
+			}
+			if resets, _ := protocol.SplitSettled(p.state.Settled()); request.Serial.Number == 0 {
+				request.Serial.Number = protocol.NumberBase(resets) // which is none until a vote takes time back
 			}
 			_, outcomes = p.Judge(nil, p.state.PrepareRequest(request))
 			outcomes = slices.Clone(outcomes)

@@ -32,10 +32,18 @@ func (m *Machine) Settled() entry.Time {
 	return 0
 }
 
-// predatesReset tells whether a request was numbered before a vote last took ledger time back. Its client may have seen it expire.
-func (m *Machine) predatesReset(s *signed) bool {
-	number := s.extras.Serial.Number
-	return number != 0 && number < protocol.NumberBase(m.tip.clocks.Resets)
+var errUnnumbered = rules.NotNow("unnumbered", "a vote has taken ledger time back, so requests must be numbered: use a client of 0.6.0 or later")
+
+// checkResets denies a request that may have been sent before a vote last took ledger time back. Its client may have seen it expire.
+func (m *Machine) checkResets(s *signed) *rules.Denial {
+	switch number := s.extras.Serial.Number; {
+	case number >= protocol.NumberBase(m.tip.clocks.Resets):
+		return nil
+	case number == 0:
+		return errUnnumbered
+	default:
+		return CutShort // a client that still waits numbers it anew
+	}
 }
 
 // signer names a member's key.

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -135,7 +136,9 @@ func (c *chain) buildToEnd(r *Request) {
 }
 
 func (c *chain) submit(member string, writes ...entry.Write) []Outcome {
-	return c.build(c.PrepareRequest(c.people.Request(member, never, writes...)))
+	request := c.people.Request(member, never, writes...)
+	request.Serial.Number = protocol.NumberBase(c.tip.clocks.Resets)
+	return c.build(c.PrepareRequest(request))
 }
 
 func (c *chain) save(member string, writes ...entry.Write) {

@@ -7,7 +7,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -42,12 +41,9 @@ func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
 	if denial := revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 1<<52 + 7}}); denial != nil {
 		t.Errorf("a request that is numbered after the vote meets %v", denial)
 	}
-	known.Bug(t, "unnumbered-request-after-time-vote", func() error {
-		if revivedCopy(t, entry.Extras{}) == nil {
-			return known.Symptom("a request without a serial is saved after it has expired")
-		}
-		return nil
-	})
+	if denial := revivedCopy(t, entry.Extras{}); denial != errUnnumbered {
+		t.Errorf("a request without a number meets %v", denial)
+	}
 }
 
 func TestNoDeadlineRunsFromALeaptDate(t *testing.T) {

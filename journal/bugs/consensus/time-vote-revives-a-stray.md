@@ -14,7 +14,8 @@ A client forgets nothing on the word of a node that has yet to learn of a reset.
 - Refusing an expiry beyond the date plus the longest life only delays the copy, which looks fresh when the true time gets there. Drafts also live for 7 days.
 - Judging expiries by a time that never goes back would make every new request live as long as the leap.
 
-**Left open.** Drafts and 0.5.0's requests have no number, so they can still be revived. Closing that needs the count in what they sign.
+**Requests without a number** were still revived after that fix. Nothing in one says when it was signed, so after a reset the leader takes none. That costs a 0.5.0 client an upgrade.
+We first thought that drafts needed a new format, but the client numbers a draft when it submits it. Whoever submits an expired draft again after the vote asks for it anew.
 
 **Cost.** After a reset, writes go round until their client's next pulse. Nodes send one within half a second, and at worst it takes 2 s.
 
