@@ -31,7 +31,7 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 		} else if saved, err = k.sendUnlessFiled(ctx, &e, write); !hasRule(err, trade.RuleOtherApproval) {
 			return saved, err
 		}
-	} else if !errors.Is(err, errWithheld) {
+	} else if !isWithheld(err) {
 		return nil, err
 	}
 	// A write that is saved gets its receipt, whatever has become of the keys since.
@@ -43,14 +43,9 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 	return k.Client.Write(ctx, e.Write())
 }
 
-// errWithheld is in the error of a write that the client will not send, though the rules may allow it.
-var errWithheld = errors.New("the client has not sent the write")
-
-func objecting(err error) error {
-	if e, ok := errors.AsType[*Error](err); ok {
-		e.objection = errWithheld
-	}
-	return err
+// isWithheld tells whether an error is the client's own objection to a write, which the rules may allow.
+func isWithheld(err error) bool {
+	return ResultOf(err) == WrongCall || hasRule(err, RuleUnreadable) || hasRule(err, RuleNoReadingKey) || hasRule(err, RuleOldSeeds)
 }
 
 // sendUnlessFiled keeps the grants of a write that needs approval from the nodes, so that one which is never approved grants nothing.
@@ -113,7 +108,7 @@ func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []b
 	if err != nil {
 		return nil, err
 	} else if unfit != nil && (!k.overruled || !hasRule(unfit, RuleUnreadable)) {
-		return nil, objecting(unfit)
+		return nil, unfit
 	}
 	if k.sealer.keyring == nil {
 		return nil, nil
@@ -123,7 +118,7 @@ func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []b
 		if err == nil {
 			envelope, err = k.sealer.keyring.Envelope(k.profile.Name, e, grants)
 		}
-		return objecting(err)
+		return err
 	})
 	return envelope, err
 }

@@ -20,7 +20,7 @@ type Title struct {
 
 // Live tells whether the file is the document of the bill asked about, and is neither surrendered nor ended. It may be locked.
 func (t *Title) Live() bool {
-	return t.Verdict != dossier.OtherBill && t.Verdict != dossier.NotLive && t.Verdict != dossier.Wrapped
+	return t.Verdict != dossier.OtherBill && t.Verdict != dossier.NotLive && t.Verdict != dossier.Wrapped && t.Verdict != dossier.Unreadable
 }
 
 // CheckTitle gives a document the verdict that a dossier would get, with a linearizable read in place of a fresh
@@ -62,6 +62,30 @@ func (c *Client) CheckTitle(ctx context.Context, read Read, id string, file *doc
 		judgement = judgement.OfWrapper()
 	}
 	return &Title{judgement, state, bill}, nil
+}
+
+// TakeKey keeps the key in the dossier of a sealed bill, so that the member can read that bill from now on. It does nothing if the
+// dossier has no key that opens its bill, or if the profile has no seeds.
+func (c *Client) TakeKey(ctx context.Context, d *dossier.Dossier) error {
+	s := c.sealer()
+	if s.keyring == nil || len(d.Key) != sealing.KeySize {
+		return nil
+	}
+	file, err := document.Parse(d.Document)
+	if err != nil {
+		return errorf(Refused, "invalid", "%v", err)
+	}
+	issued, err := c.matchIssue(file, d.Receipt(d.History[0]))
+	if err != nil {
+		return err
+	}
+	name := sealing.Name{Kind: trade.KindBill, ID: issued.Document}
+	label, err := s.labelOf(ctx, name.Kind, name.ID)
+	if opened, _ := sealing.Open(c.genesis.ID(), name.Kind, name.ID, label, sealing.Key(d.Key)); opened != nil {
+		s.remember(name, opening{document: opened})
+		return c.keepNames(ctx, s.order, bookNames(opened)...)
+	}
+	return err
 }
 
 // checkNumberOf requires that a sealed bill has its document's number, and that the member knows of no other bill with that.

@@ -83,7 +83,7 @@ type Form struct {
 	Help         string      `json:"help"`
 	NamesVersion bool        `json:"names_version" doc:"Its request has the version of the document, and otherwise an Idempotency-Key."`
 	OfDrawing    bool        `json:"of_drawing" doc:"Its request names a drawing that has been presented."`
-	Inputs       []FormInput `json:"inputs" doc:"What a clerk gives: all of the request but its id, version, drawing, for and for_approval."`
+	Inputs       []FormInput `json:"inputs" doc:"What a clerk gives: all of the request but its id, version, drawing, for, even_if_unreadable and for_approval."`
 }
 
 // FormInput is one field of a request.
@@ -100,7 +100,7 @@ func (*call) forms(*struct{}) (*Forms, error) {
 		r := routeOf(d)
 		form := Form{stepName(d.Op), r.path, r.summary, trade.NamesVersion(d.Op), trade.ActsOnDrawing(d.Op), []FormInput{}}
 		for _, f := range fieldsOf(r.in) {
-			if !slices.Contains([]string{"id", "version", "for", "for_approval"}, f.name) && (f.name != "drawing" || !form.OfDrawing) {
+			if !slices.Contains([]string{"id", "version", "for", "for_approval", "even_if_unreadable"}, f.name) && (f.name != "drawing" || !form.OfDrawing) {
 				form.Inputs = append(form.Inputs, FormInput{f.name, inputType(f.Type), f.required, f.Tag.Get("doc")})
 			}
 		}

@@ -29,8 +29,8 @@ type receiptText struct{ jsontext.Value }
 
 func (b *BillCheck) setReceipt(text jsontext.Value) { b.Receipt.Value = text }
 
-// open returns the document and the receipt of its issue. Nothing else in a dossier is used, since the ledger has the history.
-func (b *BillCheck) open() (*File, *receipt.Receipt, error) {
+// open returns the document and the receipt of its issue. Only the key of a sealed bill is taken besides, since the ledger has the history.
+func (b *BillCheck) open(c *call) (*File, *receipt.Receipt, error) {
 	if b.Receipt.Value != nil {
 		issue, err := receipt.Parse(b.Receipt.Value)
 		if err != nil {
@@ -48,7 +48,10 @@ func (b *BillCheck) open() (*File, *receipt.Receipt, error) {
 	if err != nil {
 		return nil, nil, malformed("the dossier: %v", err)
 	}
-	return &File{Base64: d.Document}, d.Receipt(d.History[0]), nil
+	if isJSONOfTooManyValues(d.Document) {
+		return nil, nil, errTooManyValues
+	}
+	return &File{Base64: d.Document}, d.Receipt(d.History[0]), c.Client.TakeKey(c.ctx, d)
 }
 
 // TitleCheck asks about a document.
@@ -59,7 +62,7 @@ type TitleCheck struct {
 
 // CheckedBill says what a document is worth now.
 type CheckedBill struct {
-	Verdict string          `json:"verdict" enum:"good-title,locked,wrapped,not-live,other-bill" doc:"Release money or goods only on good-title: the bill is the one asked about, and is live and free. On wrapped, only the document inside the file is proved: check that alone."`
+	Verdict string          `json:"verdict" enum:"good-title,locked,wrapped,unreadable,not-live,other-bill" doc:"Release money or goods only on good-title: the bill is the one asked about, and is live and free. On wrapped, only the document inside the file is proved: check that alone."`
 	Lock    string          `json:"lock,omitempty" enum:"pledged,presented,offered,taken" doc:"Why the bill is not free."`
 	Live    bool            `json:"live" doc:"The verdict is good-title or locked."`
 	State   trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
@@ -67,7 +70,7 @@ type CheckedBill struct {
 }
 
 func (c *call) checkBill(in *TitleCheck) (*CheckedBill, error) {
-	given, issue, err := in.open()
+	given, issue, err := in.open(c)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +95,7 @@ type DossierRequest struct {
 }
 
 func (c *call) packDossier(in *DossierRequest) (*dossier.Dossier, error) {
-	file, issue, err := in.open()
+	file, issue, err := in.open(c)
 	if err == nil {
 		_, err = file.parse() // for the gateway's own limits
 	}

@@ -63,11 +63,14 @@ func (p *party) UnmarshalText(text []byte) (err error) {
 
 // Acting says in whose name an event of a bill or credit is written, and whether it is only filed.
 type Acting struct {
-	For         string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
-	ForApproval bool   `json:"for_approval,omitempty" doc:"Only file the write for a second key to approve, even if your member does not demand that."`
+	For              string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
+	ForApproval      bool   `json:"for_approval,omitempty" doc:"Only file the write for a second key to approve, even if your member does not demand that."`
+	EvenIfUnreadable bool   `json:"even_if_unreadable,omitempty" doc:"Go ahead though you, or a member that the write names, cannot read its sealed document."`
 }
 
-func (n *Acting) act(a *client.Action) { a.For, a.ForApproval = n.For, n.ForApproval }
+func (n *Acting) act(a *client.Action) {
+	a.For, a.ForApproval, a.EvenIfUnreadable = n.For, n.ForApproval, n.EvenIfUnreadable
+}
 
 // Versioned names a document, and the version that a write builds on.
 type Versioned struct {
@@ -103,6 +106,7 @@ type Saved struct {
 	Unstored  bool               `json:"unstored,omitempty" doc:"The gateway's profile could not store the position. A stale read that does not send it may be older than this write."`
 	Void      bool               `json:"void,omitempty" doc:"This is the repeat of an issue whose bill has been voided since. It stays void."`
 	ID        string             `json:"id,omitempty" doc:"The id of the document or proposal, or the record's key."`
+	SealedID  string             `json:"sealed_id,omitempty" doc:"The id that the ledger has, if the document is sealed."`
 	Version   uint64             `json:"version,omitempty" doc:"The document's version after this write, unless the write named a reference."`
 	Drawing   string             `json:"drawing,omitempty"`
 	Late      bool               `json:"late,omitempty" doc:"The drawing was presented after its credit's expiry."`
@@ -167,6 +171,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
 	saved.Description, saved.Issued = done.Event.Describe()+done.Note(), issuedOf(done)
+	saved.SealedID = done.SealedID
 	saved.Late, saved.Claim, saved.Approval, saved.Until = done.Late, done.Event.Claim, done.Event.Approval, done.OfferUntil()
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
