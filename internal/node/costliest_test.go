@@ -136,6 +136,16 @@ var costliest = []costly{
 		return func(i int) []entry.Write { return []entry.Write{governance.ChangeControls(fmt.Sprint(i), change)} }
 	}, []entry.Op{governance.OpChangeControls}, ""},
 
+	{"the largest reading keys, of several members", flooder, func(s *stage) func(int) []entry.Write {
+		publish := func(i int) entry.Write {
+			return governance.PublishKeys(fmt.Sprint(i), governance.SealingKeys{ReadingKey: slices.Repeat([]byte{byte(i)}, governance.MaxReadingKeySize)})
+		}
+		for _, member := range []string{"bank1", "bank2", "bank3", "bank4", carrier} {
+			s.save(member, publish(0))
+		}
+		return func(i int) []entry.Write { return []entry.Write{publish(i)} }
+	}, []entry.Op{governance.OpPublishKeys}, ""},
+
 	{"notes on large bills", flooder, func(s *stage) func(int) []entry.Write {
 		return s.onLargeBills(0, func(id string, _ uint64, i int) []entry.Write {
 			return []entry.Write{trade.NoteBill(id, fmt.Sprint("note", i), commitment)}
