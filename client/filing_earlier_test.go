@@ -7,7 +7,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/trade"
@@ -42,14 +41,9 @@ func TestACallThatWasCancelledBeforeVersion5StaysSo(t *testing.T) {
 	// A program that builds its own writes does not look for earlier filings.
 	certify.Claim, present.Bills[0].Version = must(c.Bill(ctx, client.Read{}, bill)).Claim(), 2
 	for _, repeat := range []trade.Event{certify, present} {
-		known.Bug(t, "call-cancelled-before-version-5", func() error {
-			_, err := c.Write(ctx, repeat.Write())
-			if e, _ := errors.AsType[*client.Error](err); e != nil && e.Rule == trade.RuleNeedsApproval {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			return known.Symptom("one key has saved the cancelled call %q", repeat.Ref)
-		})
+		_, err := c.Write(ctx, repeat.Write())
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Rule != trade.RuleNeedsApproval {
+			t.Errorf("the raw repeat under %q gives %v", repeat.Ref, err)
+		}
 	}
 }

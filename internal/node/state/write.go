@@ -183,6 +183,9 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		objection = trade.CheckOnceRefused(&m.txn, w.Write)
 		m.txn.discard()
 	}
+	if objection == nil && authorized {
+		objection = m.checkOldFilings(turn, s.member, &w.Write)
+	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster, ofRules *rules.Denial) error {
 		switch {
 		case ofRules != nil && objection == nil:
@@ -198,6 +201,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		return objection
 	})
 	if err == nil {
+		m.noteOldFiling(s.member, &w.Write)
 		if m.leaveMarks(s, w); paced {
 			m.paces.count(s.member, leader.Elapsed())
 		}
@@ -264,6 +268,7 @@ func (m *Machine) applyWrites(u *Unit) error {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
 		m.leaveMarks(u.signed, &u.signed.writes[i])
+		m.noteOldFiling(u.signed.member, &u.signed.writes[i].Write)
 	}
 	m.tip.bytes += m.txn.acceptGathered()
 	return nil

@@ -8,12 +8,17 @@
 
 **Fix.** On a ledger that began before version 5, the client also looks before it certifies, if its member has ever filed anything. Clients of 0.4.0, which never looked, can no longer write.
 
-**Not chosen.** The design study had each node scan the old filings into an index, by which the leader would object. That also binds a program which builds its own writes. But it needs a scan at every start or a migration,
-and a second source of such rows while version 4 is in force. Such a program names the bill's new version itself, and so asks for a new write.
+**Second fix: the leader objects.** A program that built its own writes was still not stopped. `apply` cannot do it, since a write reads only rows that it can name, and an old filing's key is a hash over the versions of up to all its bills.
+But an instruction's row holds the filed write, and is never deleted. So at a member's first presentation or certification by one key, the leader reads that member's instructions, and keeps in memory the calls of those that are not approved.
+Every node also notes the old filings that it applies, which covers those not yet committed, and a ledger that is still under version 4. This needs no stored index, migration or vote.
 
-**What remains** is the known issue `call-cancelled-before-version-5`: the voters do not stop such a program. `apply` cannot, since a write reads only rows that it can name, and an old filing's key is a hash over the versions of up to all its bills.
-A leader could, but trying earlier versions has no bound, and a scan after each start would hold these writes up for as long as the member has instructions. It takes a stored index, with a migration of every data folder. That is not built.
+**Not chosen.**
+- A mark that says "I have looked for an earlier filing". It would turn down every presentation by clients of 0.5.0, and a program could set it without looking. The leader would still have to find out who had filed anything.
+- Trying earlier versions of the bills, which has no bound.
+- A stored index. It would spare the reading after a restart, but needs a migration of every data folder.
 
 **Cost.** On those ledgers a certification with a reference takes one more read, and the bill's history if the member has filings.
+A node that leads reads each member's instructions once after its start. It does so in turns, so other writes go on, but that member's presentations and certifications wait. That wait has not been measured.
+A filing that was truncated stays noted until a restart, so its call needs an approval at that node. A preview does not know of the objection, and a leader of 0.5.0 does not make it.
 
-**Test.** `TestACallThatWasCancelledBeforeVersion5StaysSo`, on real nodes. Its raw writes are an expected failure.
+**Tests.** `TestACallThatWasCancelledBeforeVersion5StaysSo`, on real nodes, whose raw writes were an expected failure, and `TestALeaderKnowsTheCallsThatWereFiledBeforeVersion5`.
