@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -79,8 +80,12 @@ func (r *rig) rivalsOf(o offer, lapses, all bool) (racers []*racer) {
 	return racers
 }
 
-func TestOffersAgainstTheirRivals(t *testing.T) {
-	r := newRig(t)
+func TestOffersAgainstTheirRivals(t *testing.T) { newRig(t).raceOffers() }
+
+// Version 5 is the last under which a lapse refuses a write for good.
+func TestOffersAgainstTheirRivalsUnderVersion5(t *testing.T) { newRigOf(t, 5).raceOffers() }
+
+func (r *rig) raceOffers() {
 	must(r.as("bank3").Write(r.ctx, trade.IssueCredit("bank3/L", trade.CreditParties{Beneficiary: trade.Party{Member: "bank1"}}, trade.CreditTerms{Expiry: trade.MaxExpiry, Cap: trade.Whole})))
 	winners := map[string]int{}
 	for _, moment := range moments {
@@ -98,8 +103,13 @@ func TestOffersAgainstTheirRivals(t *testing.T) {
 			won := r.checkOffer(o, racers)
 			winners[fmt.Sprint(won.Name, map[bool]string{true: " after the lapse"}[won.Time > o.until])]++
 		}
+		for _, a := range racers {
+			if !a.lapsedAt.IsZero() {
+				winners["losers told of a lapse"]++
+			}
+		}
 	}
-	t.Log(winners)
+	r.Log(winners)
 	r.raceForbidden()
 	r.audit()
 }
@@ -119,12 +129,22 @@ func (r *rig) raceForbidden() {
 	}
 }
 
-// checkLapsed requires that an event which the offer allows is refused as too late only once ledger time has passed the lapse.
+// checkLapsed requires that an event which the offer allows is called too late only after the lapse, by the clock that all share.
+// It may be refused for that only once ledger time has passed the lapse, and not where a vote can take that time back.
 func (r *rig) checkLapsed(o offer, a *racer) {
-	if a.bill != o.bill || a.done != nil || a.denial.Rule != trade.RuleLapsed || !o.allows(a.action.Op, o.until) {
+	if a.bill != o.bill || !o.allows(a.action.Op, o.until) {
+		return
+	}
+	if !a.lapsedAt.IsZero() && !a.lapsedAt.After(o.until.UTC()) {
+		r.Errorf("at %v, %s of %s was told of a lapse at %v", a.lapsedAt, trade.OpName(a.action.Op), o.bill, o.until)
+	}
+	if a.done != nil || a.denial.Rule != trade.RuleLapsed {
 		return
 	}
 	auditor := r.as("auditor1")
+	if a.denial.Result == client.Refused && auditor.Genesis().Roster().Has(governance.VotersClocks) {
+		r.Errorf("%s of %s is refused for good: %v", trade.OpName(a.action.Op), o.bill, a.denial)
+	}
 	if then := must(receipt.Verify(must(auditor.Receipt(r.ctx, a.denial.Position)), auditor.Genesis().ID())).Time; then <= o.until {
 		r.Errorf("at %v, %s of %s got: %v", then, trade.OpName(a.action.Op), o.bill, a.denial)
 	}

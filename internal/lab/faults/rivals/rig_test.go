@@ -35,8 +35,11 @@ type rig struct {
 	bills   int
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{T: t, Network: localnettest.Start(t, localnet.Options{Nodes: 4}), random: rand.New(rand.NewPCG(1, 0)), clients: map[string]*client.Client{}}
+func newRig(t *testing.T) *rig { return newRigOf(t, 0) }
+
+// newRigOf takes a version of apply, or 0 for the newest.
+func newRigOf(t *testing.T, version int) *rig {
+	r := &rig{T: t, Network: localnettest.Start(t, localnet.Options{Nodes: 4, Apply: version}), random: rand.New(rand.NewPCG(1, 0)), clients: map[string]*client.Client{}}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	r.ctx = ctx
 	var load sync.WaitGroup
@@ -74,8 +77,9 @@ type racer struct {
 	notBefore time.Time
 	insists   bool // it repeats a write that the rules call "not now"
 
-	done   *client.Done
-	denial *client.Error
+	done     *client.Done
+	denial   *client.Error
+	lapsedAt time.Time // when it was first told that the offer has lapsed
 }
 
 func at(version uint64, e trade.Event) client.Action {
@@ -90,6 +94,9 @@ func (a *racer) run(ctx context.Context) {
 		var err error
 		a.done, err = a.client.Do(ctx, action)
 		a.denial, _ = errors.AsType[*client.Error](err)
+		if a.denial != nil && a.denial.Rule == trade.RuleLapsed && a.lapsedAt.IsZero() {
+			a.lapsedAt = time.Now()
+		}
 		failure, failed := errors.AsType[*client.ActionError](err)
 		if !failed || a.denial.Result == client.Refused || a.denial.Result == client.NotNow && a.denial.Position > 0 && !a.insists || ctx.Err() != nil {
 			return
