@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/feed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -154,6 +155,28 @@ func TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nobody has pooled the other side, so the order names no fork. The profile's only root lies past the base, as after an ordinary loss.
+func TestAReaderOfAForkThatNobodyHasPooled(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, dir := newFakes(t), t.TempDir()
+		reader := f.open(dir, client.Options{})
+		for i := range 5 {
+			save(t, reader, record(i))
+		}
+		cursor := reader.CursorAt(client.Query{From: 7})
+		if err := errors.Join(reader.Close(), os.Remove(filepath.Join(dir, "trail"))); err != nil {
+			t.Fatal(err)
+		}
+		f.installBeside(dir, 4, 8)
+		known.Bug(t, "fork-that-nobody-pools", func() error {
+			if undoFrom(t, f.open(dir, client.Options{}), cursor) == 0 {
+				return known.Symptom("the fork began at 4, and the reader goes on from 7")
+			}
+			return nil
+		})
+	})
 }
 
 // installBeside installs in a profile the order of a certified base that shares some entries with the ledger.

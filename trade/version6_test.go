@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -158,6 +159,19 @@ func TestTheBankThatHonouredIsRepaidOnce(t *testing.T) {
 	withNoBills(6).play(t, line{"refused same-party", "bank3", toConfirmer()}, line{saved, "bank3", plain}, line{"refused owes-confirmer", "bank1", plain}, line{saved, "bank1", toConfirmer()})
 	withNoBills(5).play(t, line{saved, "bank1", plain}, line{saved, "bank3", plain})
 	withNoBills(5).play(t, line{saved, "bank3", plain}, line{saved, "bank1", plain})
+}
+
+func TestVersion5RepaysTheBankThatHonouredTwice(t *testing.T) {
+	w, plain := confirmedCredit(t), trade.Reimburse(creditID, "r", "1")
+	w.setVersion(5)
+	w.play(t, line{saved, "shipper2", present(creditID, "1", nil)}, line{saved, "bank2", trade.Honour(creditID, "h", "1", nil)}, line{saved, "bank1", plain})
+	known.Bug(t, "repaid-twice-under-version-5", func() error {
+		before := w.position
+		if w.play(t, line{saved, "bank3", plain}); w.position > before {
+			return known.Symptom("the confirmer has reimbursed after the issuer")
+		}
+		return nil
+	})
 }
 
 func TestTheIssuerAnswersTheConfirmerWhoeverHasSucceededTheNominatedBank(t *testing.T) {

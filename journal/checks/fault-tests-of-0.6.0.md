@@ -41,7 +41,7 @@ The story of two right members against all other clocks stays under both version
 | The judge's excuse for `clocks-disagree` | Such a denial passes within 2 s of a `wrong-start` fault. | No old scenario has that fault, and a planted denial without it is caught. During the fault it does not check that the event has a deadline. |
 | The judge's dates | They may fall while the log says that time is held, and be ahead in a run with `wrong-start`. | Needed. The judge believes the log's word that there is a hold. |
 | `TestWithStrays` | It is new, and got an excuse after four seeds failed. | The excuse needs a log with no clock entry and a fence that outran ledger time, and has a ceiling on its count. Nobody has shown that 0.5.0 fails those stories, and one seed was not traced. |
-| `call-cancelled-before-version-5` | The expected failure asked the rules, and the new test asks the SDK. | A program that builds its own write is not stopped. That has since got an expected failure and its line again. |
+| `call-cancelled-before-version-5` | The expected failure asked the rules, and the new test asks the SDK. | A program that builds its own write is not stopped. The leader now stops it, and the test asks both. |
 | Scripts `rcv8-lost-pack-strands-earlier-packs`, `op8-feed-past-loss-never-agrees`, `rcv8-replaced-orders-tail-spoils-bucket` and `cli8-list-feed-refused-after-recovery` | Their replacements start no real nodes. | CI now runs those, and never ran the scripts. |
 | `TestADeadlineWithinAGap…`, which is new | After fast voters are set right, it accepts "undecided" while two members stay fast. | Needed for the first fix above. It demands "open" once they are set. |
 | `trade`'s exhaustive explorer | It keeps to version 5. | Version 6 has only random laws and stories. |
@@ -70,3 +70,33 @@ The story of two right members against all other clocks stays under both version
 - `TestTwoRecoveriesInARow`, once.
 
 No scenario of the fault suite, script, real bucket or job of CI was run.
+
+## The later fixes
+
+Another model that wrote none of them read the changes from 8be3195d to 2b012af8.
+
+### Five seeds that were not a matter of rounding
+
+Seeds 7002386, 7003089 and 7009970 of `TestSeedsWithWrongClocks`, and 7017467 and 7030707 of `TestSeeds`, failed at 8be3195d. All five still fail there with the checker's rounding corrected.
+In each, a deadline that passed about 20 minutes ago is open, against two members with right clocks. At 2b012af8 the first two pass, for a cause that was not traced, and **the last three still fail**.
+
+In those three, the voters were 5 hours slow in the log's first dates, so the log never had a right one. Half of the voters and the signer were at least 20 minutes slow at the verdict.
+That is a wrong verdict, within the limit `signer-and-voters-wrong-together`. Members dispute a deadline only once the voters have fallen behind the log's dates, [by design](../decisions/voters-clocks.md).
+The checker demands more: that two right members always stop such a verdict. It was left as it is. Either two members may dispute at any time, which lets two fast ones stop every deadline and vote, or the checker must ask for a right date in the log.
+`TestASignerAndAllVotersAreSlowFromTheStart` tells the story as an expected failure.
+
+### Verdicts
+
+| test | verdict |
+|---|---|
+| The rivals' `checkLapsed` | **It no longer triggered.** It looked at a racer's last answer, and under version 6 a racer repeats a lapsed write until another has won. The race now also runs under version 5, with the old check. Under both versions, no racer may be told of a lapse before it, and under version 6 none may be refused for it. |
+| `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork` | Stricter for a named fork, but **its old case had gone**. That is back as `TestAReaderOfAForkThatNobodyHasPooled`, an expected failure. |
+| `TestASignerAndAllVotersFallBackTogether` | As strict. Its old case is now a plain test, `TestOneRightMemberKeepsADeadlinePassedWhenTheVotersFallBack`, and the excuse covers less. |
+| `TestADeadlineWithinAGap…` | It demands "undecided" where one fast member used to leave "open". That gives up an answer for a time, as the fix must, and allows no wrong one. It still demands "open" once the clock is set. |
+| The checker's rounding | As strict. It judges the deadline that the write has, which differs by under 1 ms. |
+| The leap on real nodes, the offer's scenario and a line of `trade` | They demand "not now" for a refusal, and the write must still not be saved. The leap's expected failure is now a plain check. |
+| Two tests of expiry that moved to version 5 | As strict there. Version 6 has no such refusal, which `TestAVoteThatTakesTimeBackUndoesNoRefusal` checks. |
+| `TestCargoAgainstItsRivals` | Stricter. The double payment is forbidden, and an overtaken issuer must still end with the bill. |
+| The judge's rule for `ToConfirmer` | Stricter, with a planted case. The loaded suite never makes that write. |
+| `TestAPackThatEndsWithAWrite`, `TestAPlanReadsAPackWhoseFirstPageAloneIsDamaged` | Stricter. The base must keep one more write, and must still install. |
+| `TestDisksOfBothSidesOfAForkAreRefused`, `TestASignerFindsThatTheBaseLiesOnAFork`, `TestARecoveryAfterTheVotersClocksWereFast` | Stricter. Each keeps its checks, and has one more. |

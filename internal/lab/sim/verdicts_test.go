@@ -413,6 +413,21 @@ func TestASignerAndAllVotersFallBackTogether(t *testing.T) {
 	})
 }
 
+// The log has no right date, so the nodes get the same messages as when the voters are right and two members are fast.
+func TestASignerAndAllVotersAreSlowFromTheStart(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.gateways = guests(2, gap)
+		s.save(1)
+		s.runFor(3 * time.Second)
+		known.Bug(t, "signer-and-voters-wrong-together", func() error {
+			if s.verdictOn(gap/2, 0) == isOpen {
+				return known.Symptom("a slow signer can use a deadline that passed hours ago, against two right members")
+			}
+			return nil
+		})
+	})
+}
+
 // The leader hears n3's clock, and gets no reading from it. So the readings say other than the leader knows.
 func TestAVoterThatCannotHearHoldsUpNoClockEntry(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"they are slower": {gap, -year, gap}, "they are faster": {0, gap, 0, gap}} {

@@ -29,6 +29,6 @@ The number stands in the set that [names the signers](two-orders-of-one-plan.md)
 - A mere flag, with the trail to say where. A cursor may have been read by another profile, on the other side.
 - A new field in the order's details. The frozen versions of `apply` refuse one.
 
-**What remains.** If neither the planner nor a signer pools a copy of the other side, the order names no fork, and only the trail can show it. A signer whose only evidence is its session's root is warned, and can accept that as a loss. Clients of 0.5.0 do not read the number.
+**What remains.** If neither the planner nor a signer pools a copy of the other side, the order names no fork, and only the trail can show it (`fork-that-nobody-pools`). That counts as a bug, since cursors with roots could show it. A signer whose only evidence is its session's root is warned, and can accept that as a loss. Clients of 0.5.0 do not read the number.
 
 **Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).

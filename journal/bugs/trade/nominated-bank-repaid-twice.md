@@ -10,4 +10,4 @@
 
 **Test.** `TestTheBankThatHonouredIsRepaidOnce`, a law in `TestNoCargoIsPaidForTwiceOrLostToItsBank`, and `TestCargoAgainstItsRivals`, which had listed the double payment as lawful.
 
-**Cost.** An issuer's program must handle the refusal `owes-confirmer`. Older versions are frozen, and keep the fault.
+**Cost.** An issuer's program must handle the refusal `owes-confirmer`. Older versions are frozen, and keep the fault (`repaid-twice-under-version-5`).
