@@ -137,3 +137,22 @@ func TestABookForgetsWhatARecoveryHasMadeVoid(t *testing.T) {
 	d.equal("for a client that stayed open", must(running.Search(d.Context(), client.Read{}, client.SearchQuery{State: "active"})).Total, 2)
 	d.equal("books", len(must(os.ReadDir(filepath.Join(d.Profile("bank1"), "book")))), 1)
 }
+
+func TestSealedDocumentsAreFoundByWhatTheirPartiesKnow(t *testing.T) {
+	d := newDesk(t)
+	d.write("doc", "a document")
+	d.script(`
+		shipper1 0 member seal
+		bank1    0 member seal
+		bank2    0 member seal
+		shipper1 0 bill issue --file doc --number TWL-77 --blank --holder bank2:first
+		bank2    0 bill transfer shipper1/TWL-77 --to bank1:acme
+		bank1    0 bill offer shipper1/TWL-77 --to bank2:second
+		bank2    0 credit issue --file doc --number LC-77 --beneficiary bank1:acme --expiry 2099-01-01
+		bank1    0 search --customer acme --number 77 => 2 found; shipper1/TWL-77 is active; in favour of bank1:acme
+		bank1    0 search --ephemeral --customer acme --number twl => 1 found
+		bank2    0 list --due => offer: bill shipper1/TWL-77
+		bank1    0 feed --json => "after":[{"bill":{"id":"shipper1/TWL-77"
+		auditor1 0 search --customer bank1:acme => 0 found
+		auditor1 0 search => 2 found`)
+}

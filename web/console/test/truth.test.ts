@@ -207,7 +207,7 @@ test("an empty later page does not say that the whole list is empty", async () =
   network.as("shipper4", "bill", "decline", "shipper1/PAGED-35");
   const verdict = (tab: Page) => tab.getByText(/is waiting|No proposal is open|This page is empty/).innerText();
   assert.match(await verdict(page), /This page is empty/);
-  const after = new URLSearchParams(page.url().split("?")[1]).get("awaiting") ?? "";
+  const after = network.as<{ next: string }>("shipper4", "list", "--awaiting", "--limit", "1").next;
   for (const hash of [`#approvals?${new URLSearchParams({ after })}`, "#proposals?open=1"]) assert.match(await verdict(await signIn(gateway, undefined, hash)), /This page is empty/);
 });
 
