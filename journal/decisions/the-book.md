@@ -65,3 +65,7 @@ Then `bench` offered 3,000 writes a second for 30 s, and the leader was killed t
 was the same as one filled anew, and agreed with the nodes' list of its 3,234 bills. States made `feed --json` slower, in single runs: from 0.73 to 1.47 s for a bank's 19,210 events, and from 0.88 to 2.66 s for a shipper's 36,886.
 That leaves out the first search after each kill, which was not timed.
 
+
+`go test ./client/internal/book -bench Search -documents 10000000` fills a book whose ids come in no order, as sealed ones do. On one shared core it was stopped for time at 8,016,000 documents, after 20 minutes and 2.1 GB,
+so **ten million were not reached**. The process never held more than 58 MB. Filling slowed from about 17,000 documents a second to under 5,000, since each then changes an index page of its own.
+It was killed in a transaction, and the next search found exactly the documents before that. On that crowded core a customer took 9 ms, and a search without one 1.3 to 2.3 s.

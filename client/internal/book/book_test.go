@@ -70,7 +70,7 @@ func compare(t *testing.T, b Book, f Filter, twin []Document) {
 			continue
 		}
 		if counts[d.State]++; f.State == 0 || f.State == d.State {
-			want = append(want, fmt.Sprint(d.ID, d.Value, d.Entered))
+			want = append(want, fmt.Sprintf("%s %x %d", d.ID, d.Value, d.Entered))
 		}
 	}
 	for more := true; more; more = f.Before != 0 {
@@ -79,7 +79,7 @@ func compare(t *testing.T, b Book, f Filter, twin []Document) {
 			t.Fatalf("%+v counts %v, and not %v", f, found.Counts[:4], counts[:4])
 		}
 		for _, d := range found.Documents {
-			got = append(got, fmt.Sprint(d.ID, d.Value, d.Entered))
+			got = append(got, fmt.Sprintf("%s %x %d", d.ID, d.Value, d.Entered))
 		}
 		f.Before = found.Next
 	}
