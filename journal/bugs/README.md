@@ -268,6 +268,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [One refused request makes two private servers one account for good (open)](storage/rcv8-one-refusal-shares-account-for-good.md)
 - [A `credential_process` of one word, or with a quoted one, gave no keys](storage/credential-process-passed-over.md)
 - [Three faults that came with a ledger's age](storage/faults-of-age.md)
+- [A source could hold a join up for ever, or fill the joiner's disk](storage/source-trickles-or-floods.md)
 
 ## Disks
 

@@ -25,6 +25,11 @@ const (
 	// A snapshot is given up after this many passes in a row in which the sources that answered had none,
 	// or no sound copy of some row.
 	maxRefusedPasses = 50
+	// Rows can be checked only once all have come, and a source must not fill the disk with one range meanwhile. So a range may have
+	// rangeSlack times its announced size, which counts up to largestRange, and spareRangeBytes more. That doubles each time it is too little.
+	rangeSlack      = 4
+	largestRange    = 64 << 20
+	spareRangeBytes = 32 << 20
 )
 
 // errGivenUp means that a snapshot cannot be completed, though another may be.
@@ -138,6 +143,11 @@ type part struct {
 	received atomic.Uint64 // bytes
 	source   string        // empty until it is complete
 	digest   merkle.Hash
+	overruns int // how often a source has sent more than it may have
+}
+
+func (p *part) mostBytes() uint64 {
+	return (rangeSlack*min(p.keys.Bytes, largestRange) + spareRangeBytes) << p.overruns
 }
 
 func (f *fetch) download(ctx context.Context, o *preface, root *entry.Root) error {
@@ -239,7 +249,12 @@ func (d *download) receive(l *link, i int) error {
 		return err
 	}
 	p.source = ""
-	l.onRead = func(n int) { p.received.Add(uint64(n)) }
+	p.received.Store(0)
+	l.onRead = func(n int) {
+		if p.received.Add(uint64(n)) > p.mostBytes() {
+			l.hangUp()
+		}
+	}
 	digest, err := d.into.Receive(i, l.reader)
 	l.onRead = nil
 	switch {
@@ -249,6 +264,9 @@ func (d *download) receive(l *link, i int) error {
 		return nil
 	case errors.Is(err, state.ErrBadSnapshot):
 		d.ban(l.name, err)
+	case p.received.Load() > p.mostBytes():
+		d.ban(l.name, fmt.Errorf("it sent over %d bytes for a range of about %d", p.mostBytes(), p.keys.Bytes))
+		p.overruns++
 	case !l.broken:
 		d.failed(fmt.Errorf("storing a snapshot: %w", err))
 	}

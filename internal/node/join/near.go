@@ -13,11 +13,36 @@ const farBy = 60 * time.Millisecond
 
 func isFarther(dial, than time.Duration) bool { return dial > 2*than+farBy }
 
-// distances is the least time that a dial to each node has taken. A node that mends its stores keeps no
-// links, so that is all it knows of the map.
+// A source that sends a byte now and then is never silent, and could keep a job for ever. So a job has firstPatience at first. A source
+// that overruns it loses the job, and counts as further than all that have not. It gets twice the time from then on, since its link may be narrow.
+const firstPatience = 2 * time.Minute
+
+// distances is the least time that a dial to each node has taken, and which nodes have overrun a job. A node that mends its
+// stores keeps no links, so that is all it knows of the map.
 type distances struct {
-	mutex sync.Mutex
-	least map[string]time.Duration
+	mutex    sync.Mutex
+	least    map[string]time.Duration
+	overruns map[string]int
+}
+
+func (d *distances) overrunsOf(name string) int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.overruns[name]
+}
+
+// limit hangs up on a source once its time for a job is over, unless stop has been called.
+func (d *distances) limit(l *link) (stop func() bool) {
+	before := d.overrunsOf(l.name)
+	return time.AfterFunc(firstPatience<<before, func() {
+		defer l.hangUp()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.overruns == nil {
+			d.overruns = map[string]int{}
+		}
+		d.overruns[l.name] = max(d.overruns[l.name], before+1) // once for all of its connections
+	}).Stop
 }
 
 func (d *distances) note(name string, dial time.Duration) {
@@ -36,6 +61,9 @@ func (d *distances) anyNearer(names []string, than string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return slices.ContainsFunc(names, func(name string) bool {
+		if d.overruns[name] != d.overruns[than] {
+			return d.overruns[name] < d.overruns[than]
+		}
 		dial, known := d.least[name]
 		return known && isFarther(d.least[than], dial)
 	})

@@ -96,6 +96,9 @@ func (n *Node) shareAmong(
 	left.Store(int64(jobs))
 	sources := &crew{distances: &n.distances}
 	work := func(name string) (spared bool) {
+		if n.distances.overrunsOf(name) > 0 { // The others have the first pick.
+			wake.Sleep(dialling, hireEvery)
+		}
 		l, err := n.dial(ctx, dialling, name)
 		if err != nil {
 			note(name, err)
@@ -107,14 +110,18 @@ func (n *Node) shareAmong(
 			if sources.spares(name) {
 				return true
 			}
-			if job, err = suited(l, job); err != nil {
+			stop := n.distances.limit(l)
+			job, err = suited(l, job)
+			if stop(); err != nil {
 				note(name, err)
 				return false
 			}
 			if job == jobs || taken[job].Swap(true) {
 				continue
 			}
+			stop = n.distances.limit(l)
 			err = do(l, job)
+			stop()
 			if note(name, err); err == nil {
 				if refusals = 0; left.Add(-1) == 0 {
 					finished()
