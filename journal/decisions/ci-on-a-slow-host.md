@@ -33,8 +33,8 @@ The known issues `slow-links` and `detours-on-one-core` are of this kind. A fix 
 - **The late cases keep their ceilings in CI.** We had meant to check only their answers there. But on 4 cores `slow-links` stays far under its ceiling, and on fewer the network collapses, which breaks other promises too. So dropping the ceilings would save hardly a run, and would excuse any wait again.
 - **The detector leaves out the arithmetic inside Go's own X25519, ML-KEM and Ed25519.** It slowed them from 48, 194 and 75 µs to 511, 1,298 and 852 µs, and they now take 45, 259 and 96 µs. Our package `sig` and the curve library under it are still watched.
 - **The detector watches 13 voters, and 25 run without it.** The cheaper handshakes did not save the 25.
-- **Each library is compiled once for releases.** The five old releases were built side by side, and each compiled all its libraries: the package took 999 s of CPU. They now take turns, and share one set of flags with the tests' nodes, the scripts and the release archive.
-- **The simulator's package is not optimized for a planted bug's one story.** That compile took about 16 s of CPU for each of 59 bugs, and now 4 s.
+- **Each library is compiled once for releases.** The five old releases were built side by side, and each compiled all its libraries: the package took 999 s of CPU. They now take turns, and share one set of flags with the tests' nodes, the scripts and the release archive. The package now takes 282 s, after a shared build of 178 s.
+- **The simulator's package is not optimized for a planted bug's one story.** That compile now takes 4 s of CPU. Three bugs had taken 24 s each in all, and six now take 17 s each with the test's own build.
 - **`go test` does not vet,** since the job `lint` does, and it runs five packages of real nodes at once, the slowest first.
 
 ## What did not help
@@ -45,4 +45,5 @@ The known issues `slow-links` and `detours-on-one-core` are of this kind. A fix 
 
 ## What it costs
 
-The timed stages leave most cores idle, so CI is no quicker. The fault suite under the detector is still held to 2 s, and `reroute` collapses there on a starved machine. A host that is three times slower even with few cores busy can fail it.
+The timed stages leave most cores idle, so CI is no quicker. We saved about a fifth of the raced drills' CPU and most of the old releases', which is far from half of the whole.
+The fault suite under the detector is still held to 2 s. Seventeen of its runs passed on 6 cores, where CI gives them 16. But at a load average of 150, and before the cheaper handshakes, `reroute` collapsed. A host that stalls for seconds still fails any timed job.
