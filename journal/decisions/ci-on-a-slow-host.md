@@ -46,4 +46,4 @@ The known issues `slow-links` and `detours-on-one-core` are of this kind. A fix 
 ## What it costs
 
 The timed stages leave most cores idle, so CI is no quicker. We saved about a fifth of the raced drills' CPU and most of the old releases', which is far from half of the whole.
-The fault suite under the detector is still held to 2 s. Seventeen of its runs passed on 6 cores, where CI gives them 16. But at a load average of 150, and before the cheaper handshakes, `reroute` collapsed. A host that stalls for seconds still fails any timed job.
+The fault suite under the detector is still held to 2 s. Sixteen of its runs passed on 6 cores, where CI gives them 16. But at a load average of 150, and before the cheaper handshakes, `reroute` collapsed. A host that stalls for seconds still fails any timed job.

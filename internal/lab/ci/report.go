@@ -76,21 +76,23 @@ func digest(output string, room int) string {
 }
 
 // telling picks the lines that say most: the promises that a fault run has broken, and the first message from each place in a test.
-// The ends of nodes' logs are left out.
+// A later one from the same place may end a transcript, so the last of those comes with the line before it. Nodes' logs are left out.
 func telling(lines []string) []string {
-	var broken, messages []string
+	var broken, messages, last []string
 	places := map[string]bool{}
 	for i, line := range lines {
 		if strings.HasPrefix(line, "BROKEN ") {
 			broken = append(broken, strings.Join(lines[i:min(i+2, len(lines))], ": "))
-		} else if place := message.FindString(line); place != "" && !places[place] && !strings.HasSuffix(line, " ends:") {
+		} else if place := message.FindString(line); places[place] {
+			last = lines[i-1 : i+1]
+		} else if place != "" && !strings.HasSuffix(line, " ends:") {
 			places[place], messages = true, append(messages, line)
 		}
 	}
 	if len(broken)+len(messages) == 0 {
 		return lines[:min(len(lines), 8)]
 	}
-	return append(broken, messages...)
+	return slices.Concat(broken, messages, last)
 }
 
 func clip(lines []string, room int) string {

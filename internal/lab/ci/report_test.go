@@ -15,6 +15,7 @@ func TestTheEndOfTheOutputSaysWhyEachJobFailed(t *testing.T) {
 		for output, cause := range map[string]string{
 			"--- FAIL: TestA (1s)\n" + strings.Repeat("    a_test.go:1: noise\n", 500) + nodeLog + "    a_test.go:2: last words #\nFAIL\n": "a_test.go:2: last words #",
 			"    --- FAIL: TestB/rot (1s)\n  b_test.go:1: load\n  BROKEN  two-seconds, 1 times\n  a wait #\n" + nodeLog:                    "two-seconds, 1 times: a wait #",
+			"--- FAIL: TestC (1s)\n  c_test.go:1: + noise\n  its cause #\n  c_test.go:1: that failed\n":                                    "its cause #",
 			"fine (2 s) stays fixed: noise\nbad (3 s) FAILED with exit 2:\nno set-up #\n" + strings.Repeat("fine (1 s) noise\n", 500):      "exit 2:\nno set-up #",
 			strings.Repeat("noise\n", 500) + "a.go:1:1: unused #\n":                                                                        "unused #",
 		} {
