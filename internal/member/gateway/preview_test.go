@@ -98,7 +98,7 @@ func (w *world) stepsAndEvidence(t *testing.T) {
 	const id, query = "shipper1/STEPS", "kind=bill&id=shipper1/STEPS"
 	carrier, holder := w.as("shipper1"), w.as("bank1")
 	issue := carrier.ok(t, "/v1/bills/issue", object{"file": file("steps"), "number": "STEPS", "holder": "bank1", "endorsee": "bank2"})
-	holder.offersOnly(t, "transfer pledge note certify offer return", query)
+	holder.offersOnly(t, "transfer pledge note certify offer", query)
 	holder.offersOnly(t, "", query, "Authorization", "Bearer "+testTokens.Read)
 	holder.offersOnly(t, "", "kind=bill")
 	w.as("auditor1").offersOnly(t, "", query)

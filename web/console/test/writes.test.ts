@@ -445,7 +445,7 @@ for (const [keys, signer, opener, payer] of [["one key", withOneKey, "bank1", "b
     await opens("#work", "Issue a credit", { "The credit's terms": sample("credit.txt"), Number: `OWED-${tag}`, Beneficiary: "shipper2", Nominated: "bank5", "Bank that is asked to confirm": "bank2", "Last day": "2099-04-30" });
     network.as("bank2", "credit", "confirm", id);
     network.as("shipper2", "credit", "present", id, "--bill", bill, "--percent", "100");
-    network.as("bank5", "credit", "honour", id);
+    await (await underDualControl("bank5"))(at("credit", id), "Honour", {});
     network.as("bank2", "credit", "reimburse", id);
     await opens(at("credit", id), "Reimburse", { "Repay bank2, and not bank5": "" });
     assert.equal(show("bill", bill).holder, opener);
