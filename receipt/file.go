@@ -58,9 +58,11 @@ type consistencyFile struct {
 }
 
 // MarshalJSON encodes the receipt as its file holds it, so that it can be cut out of a larger reply.
-func (r Receipt) MarshalJSON() ([]byte, error) {
+func (r Receipt) MarshalJSON() ([]byte, error) { return json.Marshal(r.file()) }
+
+func (r Receipt) file() receiptFile {
 	r.Lineage = r.Lineage.ForReceipt()
-	return json.Marshal(receiptFile{receiptFormat, (*receiptFields)(&r)})
+	return receiptFile{receiptFormat, (*receiptFields)(&r)}
 }
 
 // ForReceipt returns the lineage as a receipt's file holds it: whole if that fits, and otherwise its last links.
@@ -87,7 +89,7 @@ func (c Consistency) MarshalJSON() ([]byte, error) {
 }
 
 // Marshal returns the receipt's file.
-func (r *Receipt) Marshal() []byte { return marshal(r) }
+func (r *Receipt) Marshal() []byte { return marshal(r.file()) }
 
 // Marshal returns the anchor's file.
 func (a *Anchor) Marshal() []byte { return marshal(a) }
