@@ -20,6 +20,8 @@ import (
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -188,7 +190,7 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 		if err := b.makeReceiptFolder(); err != nil {
 			return err
 		}
-		return a.reportBulk(cmd, b, bulk.Issue(cmd.Context(), c, items, b.keepReceipt, client.InNameOf(b.inNameOf)))
+		return a.reportBulk(cmd, b, b.keepReceipts(bulk.Issue(cmd.Context(), c, items, nil, client.InNameOf(b.inNameOf))))
 	})
 }
 
@@ -240,11 +242,24 @@ func (b *bulkIssue) makeReceiptFolder() error {
 	return err
 }
 
+// receiptsAtOnce is how many receipts are on their way to the disk, if the process may have that many files open.
+const receiptsAtOnce = 4096
+
+// keepReceipts yields each item once its receipt is on the disk. Later bills are issued meanwhile.
+func (b *bulkIssue) keepReceipts(items iter.Seq[*bulk.Item]) iter.Seq[*bulk.Item] {
+	if b.receipts == "" {
+		return items
+	}
+	return ordered.Map(items, min(receiptsAtOnce, daemon.FileLimit()/4), func(item *bulk.Item) *bulk.Item {
+		if item.Done != nil {
+			item.Err = b.keepReceipt(item.Done)
+		}
+		return item
+	})
+}
+
 // keepReceipt leaves NUMBER.json to a later issue of the number, if this one is void.
 func (b *bulkIssue) keepReceipt(done *client.Done) error {
-	if b.receipts == "" {
-		return nil
-	}
 	_, number, _ := strings.Cut(done.Event.Document, "/")
 	path := filepath.Join(b.receipts, receiptName(number))
 	if !done.Void {

@@ -73,12 +73,20 @@ func (n *Name) Replace(content []byte) error {
 	if err := fill(n.temp, content, n.mode); err != nil {
 		return err
 	}
+	if err := n.rename(); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(n.path))
+}
+
+// rename gives the name to the temporary file, which must have been synced, and ends the lock.
+func (n *Name) rename() error {
 	if err := os.Rename(n.temp.Name(), n.path); err != nil {
 		return err
 	}
 	n.release() // The temporary file's name may be the next holder's already, so Unlock must not remove it.
 	n.release = nil
-	return SyncDir(filepath.Dir(n.path))
+	return nil
 }
 
 // Unlock ends the lock, if Replace has not.

@@ -11,3 +11,5 @@ import (
 func PresentName(*os.File) (string, error) { return "", errors.ErrUnsupported }
 
 func dropCache(*os.File) {}
+
+func startWriting(*os.File) {}

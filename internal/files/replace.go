@@ -74,11 +74,15 @@ func publish(path string, content []byte, mode os.FileMode, name func(temp, path
 	return SyncDir(dir)
 }
 
-// fill gives a temporary file, which was made with the mode, its content.
+// fill gives a temporary file, which was made with the mode, its content, and syncs it.
 func fill(temp *os.File, content []byte, mode os.FileMode) error {
+	return errors.Join(write(temp, content, mode), temp.Sync())
+}
+
+func write(temp *os.File, content []byte, mode os.FileMode) error {
 	_ = temp.Chmod(mode) // This only undoes the umask, and some shares have no modes.
 	_, err := temp.Write(content)
-	return errors.Join(err, temp.Sync())
+	return err
 }
 
 const tempPrefix = ".new-"
