@@ -126,6 +126,9 @@ func (s actionSaver) send(ctx context.Context, a *Action, e *trade.Event) (*Save
 			return nil, err
 		}
 	}
+	if err := s.keys.checkEarlierSeeds(ctx, e, a.ForApproval); err != nil {
+		return nil, err
+	}
 	if a.ForApproval {
 		return s.onlyFile(ctx, a, e)
 	}

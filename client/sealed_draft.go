@@ -35,11 +35,11 @@ func (k *actionKeys) draftApproval(ctx context.Context, e trade.Event) (_ entry.
 	})
 	for i := 0; i < len(documents) && err == nil; i++ {
 		d := documents[i]
-		label := e.LabelOf(d.Kind, d.ID)
-		if label.IsZero() {
-			label, err = k.sealer.labelOf(ctx, d.Kind, d.ID)
+		first := target{label: e.LabelOf(d.Kind, d.ID)}
+		if first.label.IsZero() {
+			first, _, err = k.sealer.issued(ctx, sealing.Name{Kind: d.Kind, ID: d.ID})
 		}
-		keys = append(keys, DraftKey{d.ID, label.NumberKey, label.Box, d.Key[:]})
+		keys = append(keys, DraftKey{d.ID, first.label.NumberKey, first.label.Box, d.Key[:]})
 	}
 	return e.Write(), keys, err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -189,19 +190,19 @@ func (item *Item) maySeal() bool {
 	return true
 }
 
-// openItems opens, in place, the items of a member's list.
+// openItems opens, in place, the items of a member's list. On another member's it searches only for what the profile's own have issued.
 func (s *sealer) openItems(ctx context.Context, read Read, member string, items []Item) error {
-	depth, saved := uint64(noSearch), slices.Clone(items)
-	if s.keyring != nil && s.readsFor(member) {
-		depth = inPage
-	}
-	return s.open(ctx, read.settled(), depth, func(view sealing.View) {
-		for i, item := range saved {
-			if item.maySeal() {
-				items[i] = s.openItem(view, item)
+	saved := slices.Clone(items)
+	openWhere := func(own bool, depth uint64) error {
+		return s.open(ctx, read.settled(), depth, func(view sealing.View) {
+			for i, item := range saved {
+				if item.maySeal() && own == (s.keyring != nil && s.readsFor(member, trade.Issuer(item.ID))) {
+					items[i] = s.openItem(view, item)
+				}
 			}
-		}
-	})
+		})
+	}
+	return cmp.Or(openWhere(true, inPage), openWhere(false, noSearch))
 }
 
 // openPage passes on the result of a list's read.

@@ -116,7 +116,7 @@ type SealingChange struct {
 	OnlyRead bool
 	// NewSeed draws another seed, for when one has been stolen or lost. What a stolen one has opened stays open to its thief.
 	NewSeed bool
-	// NewNumberSecret replaces a lost one. It needs a vote for new keys first.
+	// NewNumberSecret lets a member that has only read begin to seal. It also replaces a lost secret, which needs a vote for new keys first.
 	NewNumberSecret bool
 }
 
@@ -164,12 +164,14 @@ func (change SealingChange) draw(seeds *sealing.Seeds, member governance.Member,
 	newest := keyring.Newest(member.Name)
 	lacksPublished := published.ReadingKey != nil && !keyring.Reads(published.ReadingKey)
 	switch {
+	case change.OnlyRead && (newest.NumberKey != nil || published.NumberKey != nil):
+		return fmt.Errorf("%s has a number key, so it cannot go back to clear numbers", member.Name)
 	case lacksPublished && !change.NewSeed:
 		return fmt.Errorf("%s has published a reading key whose seed this profile lacks: add the seeds of another profile or of a backup, or ask for a new seed", member.Name)
 	case newest.ReadingKey == nil, change.NewSeed && (lacksPublished || published.ReadingKey == nil || bytes.Equal(newest.ReadingKey, published.ReadingKey)):
 		own.Seeds = sealing.Draw(own.Seeds, now)
 	}
-	isFirst := published.NumberKey == nil && newest.NumberKey == nil && !change.OnlyRead && !change.NewSeed && member.Class != governance.Insurer
+	isFirst := published.NumberKey == nil && newest.ReadingKey == nil && !change.OnlyRead && !change.NewSeed && member.Class != governance.Insurer
 	if change.NewNumberSecret && published.NumberKey != nil && published.NumberKeyBy == member.GovernanceKey().Number {
 		return fmt.Errorf("%s can change its number key only after a vote has given it new keys, since a number could then be issued twice", member.Name)
 	} else if isFirst || change.NewNumberSecret && (newest.NumberKey == nil || published.NumberKey != nil && !keyring.Numbers(member.Name, published.NumberKey) || bytes.Equal(newest.NumberKey, published.NumberKey)) {

@@ -80,8 +80,8 @@ func (c *Client) TakeKey(ctx context.Context, d *dossier.Dossier) error {
 		return err
 	}
 	name := sealing.Name{Kind: trade.KindBill, ID: issued.Document}
-	label, err := s.labelOf(ctx, name.Kind, name.ID)
-	if opened, _ := sealing.Open(c.genesis.ID(), name.Kind, name.ID, label, sealing.Key(d.Key)); opened != nil {
+	first, _, err := s.issued(ctx, name)
+	if opened, _ := sealing.Open(c.genesis.ID(), name.Kind, name.ID, first.label, sealing.Key(d.Key)); opened != nil {
 		s.remember(name, opening{document: opened})
 		return c.keepNames(ctx, s.order, bookNames(opened)...)
 	}

@@ -148,6 +148,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Who gets a bill](decisions/title-and-limits.md) | A document names a member by a DCSA identifying code, and never by a firm's name. The next page **replaced** its default of bearer and its rules for folders. |
 | [Only what the carrier plainly gave](decisions/plainly-given.md) | Only a whole DCSA transport document gives its own number and title, and any other file needs flags or a manifest. |
 | [Dual control](decisions/dual-control.md) | One key files a write on the ledger, and a second key signs that same write, so there is no new kind of signature and no state in the gateway. |
+| [Sealed bills and credits](decisions/sealing.md) | Each document has its own key, voters compare tokens, and the client seals and opens at its edge. |
 | [One table of events](decisions/table-of-events.md) | A row holds all that the code knows of an event, and an incomplete row leaves its op unknown. |
 | [Reimbursement, replacement and return](decisions/cargo-and-its-payments.md) | Honoured bills stay locked for the issuer, payments follow a cargo to new numbers, and older events keep their ops. |
 | [Offers and paper](decisions/offers.md) | An offer lapses by ledger time with no entry, consent to end it is an event of its own, and a switch to paper has its own op. |

@@ -31,7 +31,7 @@ func (a *app) sealCommand() *cobra.Command {
 	var change client.SealingChange
 	cmd.Flags().BoolVar(&change.OnlyRead, "only-read", false, "take sealed documents from others, and go on issuing clear ones")
 	cmd.Flags().BoolVar(&change.NewSeed, "new-seed", false, "replace a seed that has been stolen or lost")
-	cmd.Flags().BoolVar(&change.NewNumberSecret, "new-number-secret", false, "replace a number secret that has been lost, after a vote for new keys")
+	cmd.Flags().BoolVar(&change.NewNumberSecret, "new-number-secret", false, "begin to seal after --only-read, or replace a lost number secret after a vote for new keys")
 	cmd.MarkFlagsMutuallyExclusive("only-read", "new-number-secret")
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, _ []string) error {
@@ -39,7 +39,7 @@ func (a *app) sealCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if saved == nil {
-			return a.printf(keys, "The ledger has this profile's keys already.")
+			return a.printf(keys, "The ledger has this profile's keys already.%s", onlyIf(keys.NumberKey == nil, " Any bills or credits that you issue are clear; --new-number-secret seals them."))
 		} else if _, err := write.keep(saved, nil); err != nil {
 			return err
 		}

@@ -626,6 +626,7 @@ Bills, credits, documents and bulk issue.
 - [An amendment ignored its currency, and a tolerance in words](trade/amendment-ignored-currency-and-words.md)
 - [Three ways to a wrong share through a SWIFT message](trade/swift-messages-gave-wrong-shares.md)
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
+- [The first form of sealing trusted old seeds and false payees](trade/sealing-trusted-too-much.md)
 
 ## Governance
 

@@ -1,0 +1,16 @@
+# The first form of sealing trusted old seeds and false payees
+
+[A review](../../checks/sealing-reviewed.md) found the first five, and rereading the client found the rest. None was released.
+
+| what was done | what happened | the fix |
+|---|---|---|
+| An old backup was added after a new seed. | The old seed became the newest, so its thief opened new bills. | Each secret has the time at which it was drawn, and a profile seals only if its newest seed is the published one. Sealing under the published seed, as the review proposed, would have revived a stolen one after a recovery. |
+| A carrier restated a payee falsely in a `replace`. | A second bank paid the same seller. | The paying client compares with the earlier credit's beneficiary. If it cannot read that, and the bill came from a replacement, it says `unreadable`. Voters cannot check it. |
+| An honour named another payee than the bill's customer. | The same. | Voters require the holder's token, if there is one. |
+| Two customers' clear bills were merged into a sealed one. | Voters compared only members. | They compare the clear ones with each other, and the carrier's client compares the rest. |
+| A sealed bill was presented under a clear credit with a long customer. | The drawing could never be honoured. | The presenter's client refuses, and names the limit. |
+| A filed issue was repeated after a new seed. | It had another label, and so was filed again, though it may have been cancelled. | The client looks for its instruction under each other seed. |
+| A member that only reads ran `member seal` again, as one must after a recovery. | That drew a number secret, for good. | Only a profile with no seed draws one unasked. |
+| A stranger checked a sealed bill's file. | The verdict was `unreadable`, but `live` was true. | It is false. |
+
+The tests are `TestAnOldSeedNeverBecomesTheNewest`, `TestOneCargoIsPaidForOnceWhicheverDocumentsAreSealed`, `TestClearBillsOfTwoCustomersAreNotMergedIntoASealedOne`, `TestOneNumberIsOneBillAndOneCargoIsPaidForOnceAcrossSealing`, `TestSealedWritesUnderDualControl` and `TestSealedDocumentsThroughTheGateway`.
