@@ -4,6 +4,8 @@ Every member holds the whole ledger, so a rival could read each bill's number, e
 
 A sealed document has its own key. Its id comes from its number through a verifiable random function, and its texts are deterministic tokens that voters compare without opening. [The formats](../../docs/sealing-formats.md) give the construction, and [the threats](../../docs/threats.md) say what a rival still learns. Sealing is off until a member runs `member seal`.
 
+An earlier draft kept labels and grants in rows, with rows that led from a number to its id. Its state was 2.4 to 4.1 times the clear one, 51 notes grew one row until the rules panicked, and a sender could test numbers against its own rows. So labels and grants are only in events, and a client finds numbers in a book that it fills from its feed.
+
 ## Where the client seals
 
 | option | verdict |
@@ -18,10 +20,10 @@ A sealed document has its own key. Its id comes from its number through a verifi
 | A replacement carries its bills' payees over. | A token holds only under its own bill's key, so a new bill could be paid for again. A test found that. The carrier restates the payees, and the paying client checks them against the earlier credit, because voters cannot. |
 | A token that does not open is an error. | One member's garbage would stop another's list. It shows as a stand-in, `~S…`. |
 | A profile's last seed is its newest. | An old backup then became the newest. Each secret is dated. |
-| Bulk issue sorts by id, so that the order of a manifest does not show. | Sorting needs every proof before the first write. Shuffling runs of 2,000 hides the order within a run, and streams. |
+| Bulk issue sorts by id, so that the order of a manifest does not show. | Sorting needs the ids, which only `client` computes. Shuffling runs of 2,000 hides as much, and needs none. |
 | A number is looked up in the book when it is needed. | Each look first caught up with the feed, at 0.9 ms, and 20,000 first transfers took 13.7 s. Concurrent calls now share a look: 1.4 to 1.7 s. |
 
-A grant names no reader, and a note that only grants commits to its reader, so that an approver knows what it signs. Reading keys are cached for up to 10 s, so a grant can go to a key that was just replaced. A key is sought in a document's last 64 events, and then in its last 1,000.
+A grant names no reader, and a note that only grants commits to its reader, so that an approver knows what it signs. Reading keys are cached for up to 10 s, so a grant can go to a key that was just replaced. A list seeks a missing key in 64 of a document's events, and a read of that one document in 1,000.
 
 A review found [five flaws](../bugs/trade/sealing-trusted-too-much.md) before any release.
 
