@@ -276,6 +276,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Where the new features of 0.6.0 meet](checks/where-new-features-meet.md) | clocks, guards, keepers, recoveries and the upgrade; two wrong deadlines and one wrong order |
 | [The trade and the screens of 0.6.0, used as a bank would](checks/trade-and-screens-of-0.6.0.md) | four finds, in `return`, `reimburse`, MT707 files and a succession |
 | [The construction of sealing, reviewed](checks/sealing-reviewed.md) | The primitives held. Six findings, in old seeds, restated payees and what voters no longer compare. |
+| [Sealing and the book, used as a bank would](checks/sealing-and-the-book-tested.md) | five finds, among them a twin that is paid for, a reference saved twice, and a filing in the clear |
 
 ## Measurements
 
