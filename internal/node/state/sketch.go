@@ -42,9 +42,11 @@ func (w *workspace) sketchAll() {
 	}
 	for i := range w.signed {
 		s := &w.signed[i]
+		filer := w.filers.has(s.member)
 		for j := range s.writes {
 			write := &s.writes[j]
 			if w.own = w.rowsOf(write); write.Op < entry.FirstGovernanceOp && w.own.areLoaded() {
+				w.own.filer = filer
 				w.sketchAhead(s, write)
 			}
 		}
@@ -76,9 +78,10 @@ func (s *signed) deniedWork() (work time.Duration) {
 
 // ownRows is the rows that were fetched for one write.
 type ownRows struct {
-	all  *fetchedRows
-	rows []fetchedRow
-	last int // the rules ask for rows nearly in the order in which they were fetched
+	all   *fetchedRows
+	rows  []fetchedRow
+	filer bool
+	last  int // the rules ask for rows nearly in the order in which they were fetched
 }
 
 var errNotFetched = errors.New("a rule asks for a row that was not fetched for its write")
@@ -113,7 +116,8 @@ func (o *ownRows) Get(key []byte) []byte { return o.all.valueOf(o.find(key)) }
 
 // sketchHolds tells whether a write has a sketch, and the rules would make the same one at the tip.
 func (m *Machine) sketchHolds(s *signed, w *write, now entry.Time) bool {
-	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || !w.sketch.HoldsAt(now, m.doubt(s, now)) {
+	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || s.space.filers != m.txn.filers ||
+		!w.sketch.HoldsAt(now, m.doubt(s, now)) {
 		return false
 	}
 	own := s.space.rowsOf(w)

@@ -15,6 +15,7 @@ import (
 type txn struct {
 	log      *versionLog
 	store    store
+	filers   *filers
 	fetched  *fetchedRows // for the unit being applied, or nil
 	rows     []touchedRow
 	room     []byte

@@ -86,6 +86,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 			err = decline(m.tip.roster, w.sketch.Objection)
 		}
 		if err == nil {
+			m.noteFiler(s.member, &w.Write)
 			m.advance(now, m.placeSketch(s, w), w.sketch.Concerned)
 		}
 		return err
@@ -111,6 +112,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		}
 	}
 	m.tip.roster = roster
+	m.noteFiler(s.member, &w.Write)
 	m.advance(now, m.txn.accept(), m.concerned)
 	return nil
 }
