@@ -13,29 +13,29 @@ import (
 // flowPeriod is about how long entries may queue in a short link. It is a third of the silence that costs a leader the lead.
 const flowPeriod = 100 * time.Millisecond
 
-// flow counts the bytes that a follower has received, in this period and in the one before.
+// flow counts something, such as the bytes that a follower has received, in this period and in the one before.
 type flow struct {
 	periodAt      time.Duration
-	bytes, before int
+	count, before int
 }
 
 func (f *flow) advance(now time.Duration) {
 	if age := now - f.periodAt; age >= 2*flowPeriod {
 		*f = flow{periodAt: now}
 	} else if age >= flowPeriod {
-		*f = flow{periodAt: f.periodAt + flowPeriod, before: f.bytes}
+		*f = flow{periodAt: f.periodAt + flowPeriod, before: f.count}
 	}
 }
 
-func (f *flow) add(now time.Duration, bytes int) {
+func (f *flow) add(now time.Duration, amount int) {
 	f.advance(now)
-	f.bytes += bytes
+	f.count += amount
 }
 
-// lately returns how many bytes the link has just been seen to carry within one period.
+// lately returns how much has just been seen within one period.
 func (f *flow) lately(now time.Duration) int {
 	f.advance(now)
-	return max(f.bytes, f.before)
+	return max(f.count, f.before)
 }
 
 // onShortLink also goes by the link's own word, since a line that stays full makes a near follower seem far.

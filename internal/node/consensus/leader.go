@@ -27,6 +27,7 @@ type leadership struct {
 	sealedAt    time.Duration
 	sealedBytes uint64        // of all that had been appended by then
 	requests    uint64        // that have been appended since
+	load        flow          // of requests
 	shown       uint64        // the end of what voters get ahead of the next root entry
 	seen        uint64        // the log's size at grewAt
 	grewAt      time.Duration // when writes last came

@@ -136,7 +136,9 @@ func (c *Core) Appended(unit Parts) {
 	bytes := uint64(sizeOf(unit.Entries))
 	c.tail.appended, c.tail.unrooted = c.tail.appended+bytes, c.tail.unrooted+bytes
 	if c.leading != nil {
-		c.leading.requests++
+		if c.leading.requests++; unit.Root == nil {
+			c.leading.load.add(c.clock.now, 1)
+		}
 	}
 	if unit.Root != nil {
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
