@@ -167,3 +167,16 @@ func TestAnOverloadByAllMembersLeavesLittleInTheLog(t *testing.T) {
 		t.Errorf("%d writes were saved, and the log holds %v of work", commit, ahead)
 	}
 }
+
+func TestBesideBusyMembersMoreMayBeUnapplied(t *testing.T) {
+	const others = 16 * maxUnapplied
+	l := newLeader()
+	for i := range others / 64 {
+		l.Offer(string(rune('a'+i)), 64, "other")
+	}
+	l.drain()
+	l.flood("busiest")
+	if got := 64 * len(l.take(1<<20)); got != others/unappliedPart {
+		t.Errorf("it takes %d writes before any is applied", got)
+	}
+}

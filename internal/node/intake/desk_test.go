@@ -324,3 +324,31 @@ func TestAtThriceTheTopRateNoBatchWaitsLong(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowGrowsWhileVerdictsAreQuickAndIsForgottenAfterAPause(t *testing.T) {
+	s := newStage(t)
+	leave := func() (copies []Forward) {
+		for range 1000 {
+			s.Accept(s.now, newBatch("bank1", 64))
+		}
+		for more := true; more; {
+			effects := s.Ready(s.now, &s.status, s.room)
+			copies, more = append(copies, effects.Send...), effects.More
+		}
+		for s.now += judgedSpan / 8; len(s.flying) > 0; {
+			for id := range s.flying {
+				s.answer(id, Judged, Point{Term: 1, Size: 90})
+			}
+		}
+		return copies
+	}
+	for range 3 {
+		leave()
+	}
+	if got := 64 * len(leave()); got < 3*leastWindow {
+		t.Errorf("after three quick windows %d writes leave", got)
+	}
+	if s.now += judgedSpan; 64*len(leave()) != leastWindow {
+		t.Error("after a pause the window is not the least")
+	}
+}
