@@ -54,11 +54,16 @@ func (m *memtable) successor(flushed *memtable) *memtable {
 	room, slots := min(4*len(m.log)/3, 64<<20), max(64, 2<<bits.Len(uint(m.used)))
 	next := &memtable{at: m.at, pending: m.pending}
 	if flushed != nil && flushed.readers.Load() == 0 && len(m.log) <= cap(flushed.log) && cap(flushed.log) <= mostWasted*room {
-		next.log, next.slots = flushed.log[:0], flushed.slots[:0]
+		next.log, next.slots = flushed.log[:0], flushed.slots
 	} else {
 		next.log = make(changeLog, 0, room)
 	}
-	next.slots = append(next.slots, make([]uint64, slots)...)
+	if cap(next.slots) < slots {
+		next.slots = make([]uint64, slots) // Unlike append, make can be interrupted: see appendInPieces.
+	} else {
+		next.slots = next.slots[:slots]
+		clear(next.slots)
+	}
 	return next
 }
 
@@ -80,11 +85,27 @@ func (m *memtable) with(b *Batch, c *Config) (changes, error) {
 	}
 	added.layers = append(added.layers, b.layer(first))
 	if len(m.log)+len(b.log) > cap(m.log) {
-		added.log = slices.Grow(m.log, max(len(b.log), len(m.log)/2)) // Go would add only a quarter.
+		added.log = appendInPieces(make(changeLog, 0, len(m.log)+max(len(b.log), len(m.log)/2)), m.log)
 	}
-	added.log = append(added.log, b.log...)
+	added.log = appendInPieces(added.log, b.log)
 	return added, nil
 }
+
+// appendInPieces is append to a log that has room. Go cannot interrupt one copy, nor the clearing that append and slices.Grow
+// do, and on new pages either takes 5 ms a megabyte. A collection that begins meanwhile waits for its end, and so does every
+// goroutine that allocates. See journal/decisions/the-long-tail.md.
+func appendInPieces(log, more changeLog) changeLog {
+	const pieceBytes = 64 << 10
+	for piece := range slices.Chunk(more, pieceBytes) {
+		log = appendPiece(log, piece)
+	}
+	return log
+}
+
+// appendPiece is a call that needs a stack, since that is where a goroutine notices that it should stop.
+//
+//go:noinline
+func appendPiece(log, piece changeLog) changeLog { return append(log, piece...) }
 
 // slot returns the slot of a hash, or the empty one where it belongs.
 func (m *memtable) slot(hash uint32) *uint64 {
