@@ -5,7 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,30 +122,18 @@ func (s strained) failure() error {
 	return nil
 }
 
-// The leader of overfilledSeed takes 185 KB before it learns that its pipes carry 1 Mbit/s. See journal/bugs/links/tails-of-bad-lines.md.
-const overfilledSeed, overfilledWait = 9, 2700 * ms
-
-// tooNarrow tells whether a run has the marks of too-narrow-stall, with a wait below the ceiling.
-func (s strained) tooNarrow(ceiling time.Duration) bool {
-	narrow := slices.ContainsFunc(s.lines, func(q lines.Quality) bool { return q.Width == lines.Mbit })
-	return s.Violation == nil && s.Counts["elections"] <= 1 && narrow && s.wait < ceiling
-}
-
 func TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite(t *testing.T) {
 	eachSeed(t, effort.Seeds(*seeds)/10, func(t *testing.T, seed uint64, trace io.Writer) {
-		run := runOnLines(seed, trace, 1)
-		if seed == overfilledSeed && run.tooNarrow(overfilledWait) {
-			known.Bug(t, "too-narrow-stall", func() error { return known.Excess("the wait", run.wait, promisedWait-1, overfilledWait) })
-		} else if err := run.failure(); err != nil {
+		if err := runOnLines(seed, trace, 1).failure(); err != nil {
 			t.Error(err)
 		}
 	})
 }
 
-// A few seeds show two known bugs. Which seeds do so changes with every change to the links, so each bug is told by its marks.
+// A few seeds show a known bug. Which seeds do so changes with every change to the links, so it is told by its marks.
 func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 	effort.Long(t)
-	var moved, late atomic.Int64
+	var moved atomic.Int64
 	count := effort.Seeds(*seeds)
 	t.Run("seeds", func(t *testing.T) {
 		eachSeed(t, count, func(t *testing.T, seed uint64, trace io.Writer) {
@@ -160,8 +147,6 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 				return
 			case run.Counts["elections"] > 1 && run.trials && run.wait < promisedWait:
 				moved.Add(1)
-			case run.tooNarrow(2600 * ms), seed == overfilledSeed && run.tooNarrow(overfilledWait):
-				late.Add(1)
 			default:
 				t.Fail()
 			}
@@ -170,9 +155,6 @@ func TestTwoStrainsInARowCostNoElectionAndNoLateWrite(t *testing.T) {
 	})
 	known.Bug(t, "trial-on-an-equal-line", func() error {
 		return known.Excess("the count of seeds with an election", int(moved.Load()), 0, 1+int(count)/200)
-	})
-	known.Bug(t, "too-narrow-stall", func() error {
-		return known.Excess("the count of seeds with a late write", int(late.Load()), 0, 2+int(count)/25)
 	})
 }
 

@@ -76,7 +76,7 @@ const (
 	// The leader takes what the links carry in a round trip and usualQueue. A write on a busy key waits for several commits in
 	// a row, and each for that queue. And if the path narrows to a third, the queue is three times as long.
 	usualQueue = 150 * time.Millisecond
-	// It takes nothing while an entry has waited in them for longestQueue.
+	// It takes nothing while an entry has waited in them for longestQueue, or is going to.
 	longestQueue = 400 * time.Millisecond
 )
 
@@ -101,10 +101,12 @@ func (c *Core) roomAhead(p *progress) int {
 		return unlimited.Room
 	}
 	owed := t.checkpoints[had]
-	if c.clock.since(max(owed.at, c.leading.beganAt)) > p.link.roundTrip+longestQueue {
+	// Once a queue shows, the acks tell how long the newest entry will wait in it. The link's limit lags when its path has narrowed.
+	queued, ahead := c.clock.since(max(owed.at, c.leading.beganAt))-p.link.roundTrip, int(t.appended-owed.appended)
+	if queued > longestQueue || queued > usualQueue && ahead > p.flow.lately(c.clock.now)*int((p.link.roundTrip+longestQueue)/flowPeriod) {
 		return 0
 	}
-	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-int(t.appended-owed.appended)) // the rest is parity and headers
+	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-ahead) // the rest is parity and headers
 }
 
 // laneFull tells whether a follower's next entries would only queue. They wait in the log instead, from where they can still
