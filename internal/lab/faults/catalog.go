@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -48,6 +49,7 @@ var catalog = []faultKind{
 	}},
 	{name: "loss", strike: func(b blow) { b.impairBoth(proxy.Condition{Loss: 0.3 * b.random.Float64()}) }},
 	{name: "reset", strike: blow.reset},
+	{name: "creep", strike: blow.creep},
 }
 
 var cut, clean = proxy.Condition{Cut: true}, proxy.Condition{}
@@ -205,6 +207,38 @@ func (b blow) impairBoth(condition proxy.Condition) { b.impair(b.others(), condi
 func (b blow) impair(peers []string, out, in proxy.Condition) {
 	defer b.impose(b.kind, b.victims, peers, out, in)()
 	time.Sleep(b.hold)
+}
+
+// creep adds delay little by little, to some or all of the victims' links, on the way out, on the way in, or both.
+func (b blow) creep() {
+	const step = 50 * time.Millisecond
+	peers, ways := b.others(), b.random.IntN(3)
+	if b.random.IntN(3) == 0 {
+		peers = slices.DeleteFunc(peers, func(string) bool { return b.random.IntN(4) == 0 })
+	}
+	var links [][2]string
+	for _, name := range b.victims {
+		for _, peer := range peers {
+			links = append(links, [][2]string{{name, peer}, {peer, name}}[ways/2:min(ways+1, 2)]...)
+		}
+	}
+	top, climb, bend := b.between(3*tolerableDelay, 3*time.Second), b.between(b.hold/4, b.hold), 0.5+2*b.random.Float64()
+	var end func()
+	for began := time.Now(); time.Since(began) < b.hold; {
+		delay := time.Duration(float64(top) * math.Pow(min(1, float64(time.Since(began))/float64(climb)), bend))
+		if delay > tolerableDelay && end == nil {
+			end = b.begin(record.Fault{Kind: b.kind, Nodes: b.victims, Cut: links})
+			defer end()
+		}
+		var lifts []func()
+		for _, link := range links {
+			lifts = append(lifts, b.links.Impose(link[0], link[1], proxy.Condition{Delay: delay}))
+		}
+		time.Sleep(step)
+		for _, lift := range lifts {
+			lift()
+		}
+	}
 }
 
 // reset drops the victims' connections again and again.
