@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/effort"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/lines"
 )
 
@@ -27,14 +26,6 @@ func leadOnABadLine(seed uint64, loss, lossBack float64) time.Duration {
 	return max(load.longestWait, load.longestStall)
 }
 
-// expectLeftLate excuses a seed's wait up to a ceiling. journal/bugs/links/tails-of-bad-lines.md has the traces.
-func expectLeftLate(t *testing.T, seed uint64, wait, ceiling time.Duration) {
-	t.Helper()
-	known.Bug(t, "bad-line-left-late", func() error {
-		return known.Excess(fmt.Sprint("the wait of seed ", seed), wait, promisedWait-1, ceiling)
-	})
-}
-
 func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
@@ -42,10 +33,7 @@ func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			t.Parallel()
 			for seed := range badLineSeeds {
-				switch wait := leadOnABadLine(seed, loss, loss); {
-				case loss == 0.28 && seed == 4: // the links fall to their least rate after the first trial
-					expectLeftLate(t, seed, wait, 2400*ms)
-				case wait >= promisedWait:
+				if wait := leadOnABadLine(seed, loss, loss); wait >= promisedWait {
 					t.Errorf("the wait of seed %d is %v", seed, wait)
 				}
 			}
@@ -56,15 +44,9 @@ func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
 func TestALeadersLineThatIsBadOneWayHoldsNoWriteUp(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	var worst time.Duration
 	for seed := range badLineSeeds {
-		if wait := leadOnABadLine(seed, 0.7, 0); seed == 4 { // two prompt pongs undo the first trial
-			expectLeftLate(t, seed, wait, 6100*ms)
-		} else {
-			worst = max(worst, wait)
+		if wait := leadOnABadLine(seed, 0.7, 0); wait >= promisedWait {
+			t.Errorf("the wait of seed %d is %v", seed, wait)
 		}
 	}
-	known.Bug(t, "bad-line-left-late", func() error {
-		return known.Excess("the worst wait of the other seeds", worst, promisedWait-1, 3*time.Second)
-	})
 }

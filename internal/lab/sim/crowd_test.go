@@ -37,9 +37,11 @@ func TestLeaderDoesNotTakeACrowdedPathForSlowLinks(t *testing.T) {
 		s.narrowTo(replica.Width{Room: wide.Room, Rate: wide.Rate, Crowded: true}, far...)
 		s.load(60 * ms)
 		for beat := range 200 {
-			for _, n := range far {
-				if beat < 2 {
-					s.distance[n-1][0] += 125 * ms
+			for from := range s.all.ids() {
+				for to := range s.all.ids() {
+					if beat < 2 && regionOf(from) > regionOf(to) {
+						s.distance[from][to] += 125 * ms
+					}
 				}
 			}
 			s.runFor(50 * ms)

@@ -176,9 +176,10 @@ func TestLeaderThatGivesWayTriesEveryHeir(t *testing.T) {
 	})
 }
 
-func TestLeaderBehindSlowLinksPassesTheLeadToVotersThatGaveWay(t *testing.T) {
+func TestLeaderBehindSlowLinksIsReplacedByVotersThatGaveWay(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.moveLeadTo1()
+		s.free = true
 		s.load(10 * ms)
 		for range 4 { // by steps, so that nobody takes it for silent
 			for other := 1; other < 3; other++ {

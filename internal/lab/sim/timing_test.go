@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,6 +13,15 @@ import (
 )
 
 // These run on simulated time with the default timing, so they are exact on any machine.
+
+// queueFrom has all that some nodes send wait ever longer, up to 700 ms.
+func (s *stage) queueFrom(senders set) {
+	for from := range senders.ids() {
+		for to := range s.all.ids() {
+			s.bend(from, to, func(since time.Duration) time.Duration { return min(2*since, 700*ms) })
+		}
+	}
+}
 
 func TestLongestWaitWhenANodeFails(t *testing.T) {
 	effort.Long(t)
@@ -32,14 +42,8 @@ func TestLongestWaitWhenANodeFails(t *testing.T) {
 		{"leader's links turn slow", func(s *stage) {
 			place(s, []int{0, 1, 1, 1, 1, 1, 1}, func(int, int) time.Duration { return 440 * ms })
 		}, time.Second, 1}, // as for a silent leader; its resignation alone travels for 440 ms
-		{"leader's messages queue", func(s *stage) { // as under overload, which a new leader would not cure
-			s.repeat(10*ms, func() bool {
-				for to := range s.distance[0] {
-					s.distance[0][to] = min(s.distance[0][to]+20*ms, 700*ms)
-				}
-				return true
-			})
-		}, 100 * ms, 0},
+		{"leader's messages queue", func(s *stage) { s.queueFrom(nodes(1)) }, 100 * ms, 1},
+		{"everyone's messages queue", func(s *stage) { s.queueFrom(s.all) }, 100 * ms, 0}, // which a new leader would not cure
 		{"leader's disk stalls", func(s *stage) { s.machine(1).syncDelay = time.Hour }, 50 * ms, 1},
 		{"leader stops as planned", func(s *stage) { s.input(s.node(1), s.node(1).PassLead) }, 30 * ms, 1},
 		{"leader stops as planned, and its heir's disk stalls", func(s *stage) {
@@ -120,11 +124,15 @@ func threeRegions(s *stage, roundTrip time.Duration) {
 	s.runFor(20 * time.Second)
 }
 
-// While TCP finds its pace, the leader's messages fall ever further behind, and come in bunches.
+// While TCP finds its pace, the leader's messages fall ever further behind. Another voter's links are as cold.
 func TestBurstOverColdLongLinksCausesNoElection(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.load(50 * ms)
+		s.block(kind(consensus.KindBallast), func(l letter) bool {
+			s.deliver(s.distance[0][1], l)
+			return true
+		})
 		for range 5 {
 			for _, far := range []int{1, 2, 4, 5} {
 				s.distance[0][far] += 250 * ms
@@ -134,6 +142,20 @@ func TestBurstOverColdLongLinksCausesNoElection(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.expect(s.node(1).status.Leads && s.counts["elections"] == 1, "n1 leads throughout")
 	})
+}
+
+func TestBurstOverIdleLinesCausesNoElection(t *testing.T) {
+	s := newStage(7, rand.New(rand.NewPCG(1, 2)), nil, sevenMachines)
+	s.layLines()
+	s.found()
+	s.elect(1)
+	s.free = true
+	s.runFor(5 * time.Second)
+	s.offerLarge(1, 8, 35)
+	size := s.node(1).status.Size
+	if s.runFor(3 * time.Second); s.counts["elections"] != 1 || s.held.size < size {
+		t.Errorf("%d of %d entries are committed after %d elections", s.held.size, size, s.counts["elections"])
+	}
 }
 
 func TestNewLeaderCommitsABacklogInOneRoundTrip(t *testing.T) {

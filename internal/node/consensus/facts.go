@@ -49,13 +49,13 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 		Electable: roster.Next == nil || roster.Next.Has(p.name) && couldLead(p.unreached, &roster.Current, roster.Next),
 
 		Whole: p.whole, Reluctant: p.reluctant, SlowDisk: p.traits.has(SlowDisk), Idle: p.traits.has(Idle), Failed: p.traits.has(Failed),
-		Narrow: p.traits.has(Narrow), Wider: p.traits.has(Wider), Farther: p.traits.has(Farther),
+		Narrow: p.traits.has(Narrow), Wider: p.traits.has(Wider),
 
 		Match: p.match, Stored: p.stored, MatchedAt: p.matchedAt, StoredAt: p.storedAt, LaggedAt: p.laggedAt, KeepsPace: c.keepsPace(p),
 		Unreadable: p.failedLoads > 0, EntriesLate: c.entriesLate(p), Delivered: p.delivered,
 
-		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip, PresentTrip: c.peers.presentTrip(p.link),
-		LongerBack: p.link.longerBack(), SlowBackSince: p.link.slowBackSince, Far: c.peers.far(p.name), Shaky: c.peers.shaky(p.name),
+		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip,
+		LongerBack: p.link.longerBack(), Far: c.peers.far(p.name), Shaky: c.peers.shaky(p.name),
 		Crowded: p.width.Crowded,
 	}
 }
@@ -85,15 +85,14 @@ func (c *Core) sight() *placement.Sight {
 	f, roster := c.following, c.log.Roster()
 	t := &f.trial
 	s := &placement.Sight{
-		Timing: c.timing.ofPlacement(), Now: c.clock.now, Idle: c.idle(),
-		Silence: c.clock.since(c.election.heardAt), LongerBack: c.peers.link(f.leader).longerBack(),
-		Overdue: f.watch.overdue, FindsLate: c.findsLeaderLate(), QuorumLate: quorum(roster, c.saysLate),
+		Timing: c.timing.ofPlacement(), Now: c.clock.now,
+		NextAnswer: c.timing.doubtAfter() + c.lateTrip(), AnswersLate: c.leaderAnswersLate(),
+		Overdue: f.watch.overdue, QuorumLate: c.findsLeaderLate() && quorum(roster, c.complains),
 
-		Tried: t.rate > 0, TrialAge: c.clock.reading.Elapsed - t.beganAt, TrialRate: t.rate, TrialReceived: c.tail.appended - t.appended,
-		Unasked: t.unasked, Decided: t.decisive && c.clock.now < t.passedUntil,
+		Tried: t.beganAt > 0, TrialAge: c.clock.reading.Elapsed - t.beganAt, Decided: t.decisive && c.clock.now < t.passedUntil,
 	}
 	for name := range voters(roster) {
-		if c.saysLate(name) {
+		if c.saysLate(name) && !c.peers.answersLate(name) {
 			s.FirstLate = name == c.name
 			break
 		}

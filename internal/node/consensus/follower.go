@@ -115,7 +115,7 @@ func (c *Core) heardDirectly(m *Message) {
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks, f.leaderStalls, f.beside = m.Lacking, m.Traits.has(Stalled), m.Traits.has(Beside)
 		f.watch.overdue = m.Traits.has(Overdue)
-		f.watch.excused = m.Traits.has(Excused) && !c.findsLeaderLate() // a trial that has begun in time may end
+		f.watch.excused = m.Traits.has(Excused)
 		f.heardSupplier(m.Supplier)
 		c.enlist()
 		if decisive := m.Traits.has(Decisive); !decisive || !f.watch.PastOnset(c.clock.now, c.timing.ofPlacement()) {

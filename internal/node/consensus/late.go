@@ -14,14 +14,14 @@ type watch struct {
 	placement.Watch
 	excused   bool          // see Excused
 	overdue   bool          // see Overdue
-	toldUntil time.Duration // until then, some other voter finds it late
+	lateUntil time.Duration // until then, its last late answer counts against it
 	timeAt    time.Duration // when to ping it next; a new leader is excused, and the election has just measured the way
 }
 
-// timeLeader pings the leader between the pings to all, while there are writes.
+// timeLeader pings the leader between the pings to all. A write may be stuck on its way there, so an idle log is no reason to stop.
 func (c *Core) timeLeader() {
 	f := c.following
-	if f == nil || f.lost || c.standing.key == nil || c.clock.since(c.committedAt) > c.timing.failAfter() {
+	if f == nil || f.lost || c.standing.key == nil {
 		return
 	}
 	if c.clock.due(max(f.watch.timeAt, c.pingedAt+c.timing.doubtAfter())) {
@@ -30,31 +30,46 @@ func (c *Core) timeLeader() {
 	}
 }
 
-// leaderIsLate tells whether the leader's answers are late, and more than a pause or a lost packet explains that. Either its commits are
-// overdue, and this node's other links are no slower than usual, or its messages spend as long in its link as a silence that would
-// cost it the lead. Little gets through a bad line, so another voter's word for that will do.
+// lateTrip is how long a ping to the leader may take. A delay that grows slowly soon passes for the usual round trip,
+// so that counts only up to what another leader would need.
+func (c *Core) lateTrip() time.Duration {
+	return min(c.peers.likelyTrip(c.following.leader), max(c.reach, c.timing.farTrip())) + c.timing.suddenDelay()
+}
+
+func (c *Core) leaderAnswersLate() bool {
+	return c.peers.answersAfter(c.following.leader, c.lateTrip())
+}
+
+// leaderIsLate tells whether the leader has just answered late, while this node's other links are no slower than usual.
+// A bad line lets some answers through in time, so one of those changes nothing.
 func (c *Core) leaderIsLate() bool {
 	f := c.following
-	if f == nil || !c.peers.answersLate(f.leader) {
-		return false
-	}
-	overdue := f.watch.overdue || c.clock.now < f.watch.toldUntil
-	return overdue && !c.farther() || c.peers.link(f.leader).longerBack() >= c.timing.Silence-c.timing.Heartbeat
+	return f != nil && c.clock.now < f.watch.lateUntil && !c.farther()
 }
 
-// findsLeaderLate is what this node tells the others, who take it for a voter that could do without that leader.
-func (c *Core) findsLeaderLate() bool {
-	return c.leaderIsLate() && !c.following.watch.excused && c.counts() && c.idle() && !c.storageLags()
+// findsLeaderLate is what this node tells the others in its pings.
+func (c *Core) findsLeaderLate() bool { return c.leaderIsLate() && c.couldDoWithoutLeader() }
+
+// findsCommitOverdue is what it tells them in its pongs. The leader's own word may take long to reach those who need it.
+func (c *Core) findsCommitOverdue() bool {
+	return c.following != nil && c.following.watch.overdue && c.couldDoWithoutLeader()
 }
 
-func (c *Core) heardLate(from string, ping *Message) {
-	l := c.peers.link(from)
-	if l.lateUntil = 0; ping.Traits.has(Late) && ping.Term == c.term {
-		l.lateUntil = c.clock.now + 2*c.timing.doubtAfter()
+func (c *Core) couldDoWithoutLeader() bool {
+	return !c.following.watch.excused && c.counts() && c.idle() && !c.storageLags()
+}
+
+// wordUntil returns until when a ping or a pong holds something against the leader.
+func (c *Core) wordUntil(m *Message, trait Traits) time.Duration {
+	if m.Traits.has(trait) && m.Term == c.term {
+		return c.clock.now + 2*c.timing.doubtAfter()
 	}
-	if f := c.following; f != nil && isVoter(c.log.Roster(), from) {
-		f.watch.toldUntil = max(f.watch.toldUntil, l.lateUntil)
-	}
+	return 0
+}
+
+// complains tells whether a voter finds the leader late, or its commits.
+func (c *Core) complains(name string) bool {
+	return c.saysLate(name) || name != c.name && c.clock.now < c.peers.link(name).overdueUntil
 }
 
 func (c *Core) saysLate(name string) bool {
@@ -70,15 +85,19 @@ func (c *Core) watchLateness() {
 	if f == nil {
 		return
 	}
-	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost && !f.watch.overdue || !c.peers.answersLate(f.leader) {
+	f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement())
+	if c.leaderAnswersLate() || f.watch.overdue && c.clock.now < f.watch.lateUntil {
+		f.watch.lateUntil = c.clock.now + c.timing.Silence
+	}
+	if f.lost && !f.watch.overdue || c.clock.now < f.deafUntil || c.clock.now >= f.watch.lateUntil {
 		return
 	}
+	c.spreadBallast()
 	var verdict placement.Verdict
 	switch verdict, f.watch.Watch = placement.Judge(c.sight(), f.watch.Watch); {
 	case verdict.Try > 0:
 		c.eventf("most voters hear leader %s late: trying this node's own links", f.leader)
 		c.beginTrial(verdict.Try, true)
-		f.trial.unasked = true
 	case verdict.Oust:
 		for name := range c.otherVoters() {
 			c.send(name, &Message{Kind: KindOust})

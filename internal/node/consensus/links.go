@@ -90,7 +90,7 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
-	l.logTime, l.settled = m.LogTime, m.Traits.has(Settled)
+	l.logTime, l.settled, l.overdueUntil = m.LogTime, m.Traits.has(Settled), c.wordUntil(m, HeardOverdue)
 	c.peers.heardDisk(from, m.Sound)
 	c.heardLog(from, m)
 	c.considerForaging(from, m)
@@ -124,7 +124,7 @@ func (c *Core) onPing(from string, m *Message) {
 	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
 		sentAt = max(sentAt, min(sentAt+c.clock.waited(m), math.MaxInt64-1)) // the peer chooses SentAt, so the sum may overflow
 	}
-	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts()) | Settled.when(c.settled())
+	traits := Proved.when(c.log.Roster().ProvesElections()) | Doubts.when(c.doubts()) | Settled.when(c.settled()) | HeardOverdue.when(c.findsCommitOverdue())
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
@@ -135,7 +135,7 @@ func (c *Core) onPing(from string, m *Message) {
 	}
 	c.peers.heardClock(from, m)
 	c.dater.heardMembers(from, m)
-	c.heardLate(from, m)
+	c.peers.link(from).lateUntil = c.wordUntil(m, Late)
 	if f := c.following; f != nil && m.Term == c.term {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
 	}

@@ -34,7 +34,7 @@ func (c *Core) beginPassing(pass *placement.Pass) {
 	l, terms := c.leading, pass.Cause.Terms()
 	l.passing = &passing{
 		Pass: pass, Terms: terms, size: c.log.Size(), halted: terms.Drains || l.halted(),
-		anyAt: c.clock.now + 2*c.timing.Heartbeat + 2*pass.Trip, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*pass.Trip,
+		anyAt: c.clock.now + 2*c.timing.Heartbeat + 2*c.reach, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*c.reach,
 	}
 }
 
@@ -67,7 +67,7 @@ func (c *Core) passLead() {
 		}
 	case pass.able:
 		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.Drains) {
-			trip := c.peers.presentTrip(pass.heir.link)
+			trip := pass.heir.link.roundTrip
 			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.timing.catchUpTime()+trip
 			c.send(pass.heir.name, &Message{Kind: KindTakeLead, Size: size})
 		}
@@ -82,7 +82,7 @@ func (c *Core) inviteHeir() {
 	if heirs := pass.Heirs(c.facts(), pass.size, c.clock.now >= pass.anyAt); len(heirs) > 0 {
 		pass.heir = c.leading.byName[heirs[pass.tries%len(heirs)]]
 		pass.tries++
-		pass.retryAt = c.clock.now + c.timing.Heartbeat + c.peers.presentTrip(pass.heir.link) + pass.heir.reach
+		pass.retryAt = c.clock.now + c.timing.Heartbeat + pass.heir.link.roundTrip + pass.heir.reach
 		c.send(pass.heir.name, &Message{Kind: KindInvite})
 	}
 }

@@ -27,16 +27,15 @@ type link struct {
 	term       uint64 // of its last message
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
-	samples       [8]time.Duration
-	sampled       int
-	roundTrip     time.Duration // 0 until measured
-	answeredAt    time.Duration
-	latestTrip    time.Duration
-	recentTrip    time.Duration // the longest of the last few, fading
-	usualOffset   entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
-	slowBackSince time.Duration // since when answers have been slow on their way back; 0 if the last was not
-	owesPong      bool
-	owesSince     time.Duration // when the oldest unanswered ping left
+	samples     [8]time.Duration
+	sampled     int
+	roundTrip   time.Duration // 0 until measured
+	answeredAt  time.Duration
+	latestTrip  time.Duration
+	recentTrip  time.Duration // the longest of the last few, fading
+	usualOffset entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
+	owesPong    bool
+	owesSince   time.Duration // when the oldest unanswered ping left
 
 	startingUntil time.Duration // until then, its word that it is starting holds
 	logTime       entry.Time    // by its last pong; 0 if that did not say
@@ -44,6 +43,7 @@ type link struct {
 	settled       bool          // by its last pong
 	campaigned    bool          // on this connection
 	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
+	overdueUntil  time.Duration // and that its leader's commits are overdue
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
@@ -92,7 +92,12 @@ func (p *peers) owesAtMost(name string, slack time.Duration) bool {
 
 // answersLate tells whether the last ping to a node, or one that is still out, has taken far longer than usual.
 func (p *peers) answersLate(name string) bool {
-	return !p.owesAtMost(name, p.timing.suddenDelay()) || p.link(name).latestTrip > p.likelyTrip(name)+p.timing.suddenDelay()
+	return p.answersAfter(name, p.likelyTrip(name)+p.timing.suddenDelay())
+}
+
+func (p *peers) answersAfter(name string, limit time.Duration) bool {
+	l := p.link(name)
+	return name != p.own && (!l.up || l.latestTrip > limit || l.owesPong && p.clock.since(l.owesSince) >= limit)
 }
 
 // hasAnswered tells whether a link is up, and a ping has lately come back over it.
@@ -124,28 +129,14 @@ func (p *peers) dependable(name string) bool {
 func (p *peers) noteDelay(name string, took time.Duration) {
 	l := p.link(name)
 	l.latestTrip, l.recentTrip = took, max(min(took, p.timing.failAfter()), l.recentTrip*3/4)
-	switch {
-	case took <= p.likelyTrip(name)+p.timing.suddenDelay():
-		l.usualOffset, l.slowBackSince = l.clockOffset, 0
-	case l.longerBack() < p.timing.suddenDelay()/2:
-		l.slowBackSince = 0
-	default:
-		l.slowBackSince = cmp.Or(l.slowBackSince, p.clock.now)
+	if took <= p.likelyTrip(name)+p.timing.suddenDelay() {
+		l.usualOffset = l.clockOffset
 	}
 }
 
 // likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
 func (p *peers) likelyTrip(name string) time.Duration {
 	return cmp.Or(p.link(name).roundTrip, p.timing.farTrip())
-}
-
-// presentTrip is the round trip, allowing for a link that has just turned slow. Writes may wait for as long, and one
-// answer can be late by any time, so it allows for no more than the bound on a write has room for.
-func (p *peers) presentTrip(l *link) time.Duration {
-	if l.slowBackSince > 0 {
-		return min(l.latestTrip, p.timing.failAfter())
-	}
-	return l.roundTrip
 }
 
 func (p *peers) far(name string) bool { return p.link(name).roundTrip >= leastFarTrip }

@@ -45,6 +45,9 @@ const Doubts Traits = Idle
 // Settled is a trait of a pong. Its sender's log holds no change of nodes that has yet to commit. Releases before 0.6.0 never say so.
 const Settled Traits = SlowDisk
 
+// HeardOverdue is a trait of a pong. Its sender's leader says that a commit is overdue.
+const HeardOverdue Traits = Narrow
+
 // Foraged is the one trait of a request for entries that no leader has prompted, and of the appends that answer it, beside Said.
 const Foraged Traits = Fetching
 

@@ -18,13 +18,11 @@ const trialPieces, firstPieces = 8, 2
 
 // trial is a follower's attempt to get ballast to a quorum in time.
 type trial struct {
-	beganAt        time.Duration // by Now.Elapsed, since links carry on through a pause; it also names the trial
-	ballast        []byte        // nil once it is over
-	sent, weighed  map[string]int
-	passedUntil    time.Duration
-	decisive       bool
-	unasked        bool
-	rate, appended uint64 // of the leader's links, and the count of bytes that this node had from them by then
+	beganAt       time.Duration // by Now.Elapsed, since links carry on through a pause; it also names the trial
+	ballast       []byte        // nil once it is over
+	sent, weighed map[string]int
+	passedUntil   time.Duration
+	decisive      bool
 }
 
 // askForTrial puts the request into the next heartbeats.
@@ -43,24 +41,33 @@ func (c *Core) askForTrial(r *placement.TrialRequest) {
 // beginTrial takes a heartbeat's request. Several heartbeats repeat each.
 func (c *Core) beginTrial(rate uint64, decisive bool) {
 	f := c.following
-	if rate == 0 || c.clock.now < f.deafUntil || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.timing.failAfter() {
+	if rate == 0 || c.clock.now < f.deafUntil || f.trial.beganAt > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.timing.failAfter() {
 		return
 	}
 	c.pingAt = c.clock.now
 	c.ping() // ahead of the ballast
 	bytes := int(float64(min(rate, placement.MostTrialRate)) * placement.TrialFactor * c.timing.failAfter().Seconds())
 	f.trial = trial{
-		beganAt: c.clock.reading.Elapsed, decisive: decisive, rate: rate, appended: c.tail.appended,
+		beganAt: c.clock.reading.Elapsed, decisive: decisive,
 		ballast: ballast(min(bytes, trialPieces*maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
+	}
+	c.spreadBallast()
+}
+
+// spreadBallast begins a trial's stream to each voter that may be needed, and has had none.
+func (c *Core) spreadBallast() {
+	f := c.following
+	if f.trial.ballast == nil || c.clock.reading.Elapsed-f.trial.beganAt > c.timing.failAfter() {
+		return
 	}
 	open := func(name string) bool {
 		return name == c.name || name != f.leader && c.peers.link(name).up
 	}
 	// The way to the leader's neighbours is the one that is full.
 	elsewhere := func(name string) bool { return open(name) && !slices.Contains(c.near[f.leader], name) }
-	suffice := quorum(c.log.Roster(), elsewhere)
+	suffice := quorum(c.log.Roster(), func(name string) bool { return elsewhere(name) && c.peers.inTouch(name) })
 	for name := range c.otherVoters() {
-		if elsewhere(name) || open(name) && !suffice {
+		if f.trial.sent[name] == 0 && (elsewhere(name) || open(name) && !suffice) {
 			c.sendBallast(name, firstPieces)
 		}
 	}
@@ -109,7 +116,7 @@ func (c *Core) onWeighed(from string, m *Message) {
 // go on after all, it is followed again.
 func (c *Core) onOust() {
 	if f := c.following; f != nil {
-		f.beside = f.beside || !c.peers.answersLate(f.leader) && quorum(c.log.Roster(), c.saysLate)
+		f.beside = f.beside || c.clock.now >= f.watch.lateUntil && quorum(c.log.Roster(), c.saysLate)
 		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.timing.failAfter())
 		c.leaveLeader("its links are too narrow for the load")
 	} else if c.leading != nil {
@@ -122,7 +129,7 @@ func (c *Core) onOust() {
 func (c *Core) leaveLeader(why string) {
 	f, e := c.following, &c.election
 	c.loseLeader(f.leader, why)
-	if c.peers.answersLate(f.leader) { // its entries will go on coming for longer than a turn
+	if c.clock.now < f.watch.lateUntil { // its entries will go on coming for longer than a turn
 		f.stillness.until = c.clock.now + c.timing.failAfter()
 	}
 	if f.beside {

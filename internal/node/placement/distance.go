@@ -50,22 +50,3 @@ func (f *Facts) betterPlaced(v *Voter) bool {
 // asNear tells whether a voter is about as near to a majority as the leader. The margin is half of what makes the lead
 // move for distance, so noise does not send it back.
 func (f *Facts) asNear(v *Voter) bool { return v.Reach > 0 && v.Reach <= f.Reach+f.worthMoving()/2 }
-
-// behindSlowLinks is for a leader whose own links have turned slow, so that every quorum needs one of them.
-// A late answer alone does not show that: under overload, or while TCP finds its pace, any leader's messages
-// queue behind its entries. But nothing queues on the way back.
-func behindSlowLinks(f *Facts, m *Memory) Decision {
-	beyond := func(f *Facts, v *Voter) bool {
-		return f.slowBack(v) && v.Reach > 0 && v.able() && v.unhindered() && !v.Farther
-	}
-	if !f.mayPass(m, ToEscape) || !f.Established || f.crowded() || !f.hasHeir(beyond) ||
-		f.quorum(withLeader, func(v *Voter) bool { return v.Answers && !f.slowBack(v) }) {
-		return Decision{}
-	}
-	return f.pass(Pass{Cause: ToEscape, Why: "its links have turned slow", suits: beyond})
-}
-
-// slowBack asks for more than one slow answer, so that one hiccup moves nothing.
-func (f *Facts) slowBack(v *Voter) bool {
-	return v.SlowBackSince > 0 && f.since(v.SlowBackSince) >= Patience(f.Ping, v.Crowded)+f.Heartbeat
-}

@@ -87,7 +87,6 @@ type Voter struct {
 	Failed    bool // its storage has lately cost it the lead
 	Narrow    bool // its line has lately cost it the lead
 	Wider     bool // its links have just passed a trial
-	Farther   bool // its links to the other voters have grown longer
 
 	// Its log.
 	Match, Stored       uint64
@@ -99,14 +98,12 @@ type Voter struct {
 	Delivered           int  // the bytes that it has acknowledged in this term
 
 	// Its links.
-	Reach, Span   time.Duration // as for the leader
-	RoundTrip     time.Duration // from the leader
-	PresentTrip   time.Duration // the same, allowing for a link that has just turned slow
-	LongerBack    time.Duration // how much longer than usual its last message was under way
-	SlowBackSince time.Duration // since when its answers have been slow on their way back; 0 if the last was not
-	Far           bool
-	Shaky         bool // its link has closed of late
-	Crowded       bool // its path has lately been full
+	Reach, Span time.Duration // as for the leader
+	RoundTrip   time.Duration // from the leader
+	LongerBack  time.Duration // how much longer than usual its last message was under way
+	Far         bool
+	Shaky       bool // its link has closed of late
+	Crowded     bool // its path has lately been full
 }
 
 // test is a question about a voter.

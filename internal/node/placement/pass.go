@@ -62,7 +62,6 @@ type Pass struct {
 	Cause Cause
 	Why   string
 	Blame Blame
-	Trip  time.Duration // the round trip that the attempt's waits should allow for
 
 	suits suits
 	first string // whom to invite before the others, if anyone
@@ -79,15 +78,7 @@ func (f *Facts) mayPass(m *Memory, cause Cause) bool {
 	return f.Passing == NotPassing && f.Now >= m.restUntil[cause]
 }
 
-func (f *Facts) pass(p Pass) Decision {
-	p.Trip = f.Reach
-	for _, v := range f.heirs(p.Cause.Terms().AnyHeir, anyone) {
-		if v.SlowBackSince > 0 {
-			p.Trip = max(p.Trip, v.PresentTrip)
-		}
-	}
-	return Decision{Pass: &p}
-}
+func (f *Facts) pass(p Pass) Decision { return Decision{Pass: &p} }
 
 // Heirs returns whom to invite, in order. The log had that size when the attempt began, and overdue says that the
 // willing heirs have had their turn.

@@ -37,7 +37,7 @@ var rules = [...]func(*Facts, *Memory) Decision{
 	// It has to go.
 	stopping, leaving,
 	// It commits too slowly, and another node would do better.
-	narrowLine, failedStorage, hungArchive, stuckOnSlowDisks, stuckOnHole, behindSlowLinks,
+	narrowLine, failedStorage, hungArchive, stuckOnSlowDisks, stuckOnHole,
 	// Nothing is wrong with the writes.
 	awaitsElection, asked, lacksHistory, fartherThanAnother, tenureOver,
 }

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/lab/lines"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// A shape is the delay that a link has gained, by the time since its fault began.
+type shape func(time.Duration) time.Duration
+
+// drawShape returns a delay that climbs to between 0.1 and 3 s. It takes from no time to 16 s for that.
+func (s *stage) drawShape() (shape, time.Duration) {
+	top := time.Duration(float64(100*ms) * math.Pow(30, s.random.Float64()))
+	climb := oneOf(s.random, 1, 500*ms, time.Second, 2*time.Second, 4*time.Second, 8*time.Second, 16*time.Second)
+	curves := []struct {
+		name  string
+		share func(x float64) float64
+	}{
+		{"evenly", func(x float64) float64 { return min(x, 1) }},
+		{"ever faster", func(x float64) float64 { return min(x*x*x, 1) }},
+		{"ever slower", func(x float64) float64 { return min(math.Sqrt(x), 1) }},
+		{"in four steps", func(x float64) float64 { return min(math.Ceil(4*x)/4, 1) }},
+		{"in waves", func(x float64) float64 { return (1 - math.Cos(math.Pi*x)) / 2 }},
+		{"in teeth", func(x float64) float64 { return x - math.Floor(x) }},
+	}
+	curve := oneOf(s.random, curves...)
+	s.logf("a delay climbs %s to %v in %v", curve.name, top, climb)
+	return func(since time.Duration) time.Duration {
+		return time.Duration(float64(top) * curve.share(float64(since)/float64(climb)))
+	}, climb
+}
+
+// follow calls set with a shape's delay, from now on.
+func (s *stage) follow(delay shape, set func(time.Duration)) {
+	began := s.now
+	s.repeat(10*ms, func() bool {
+		set(delay(s.now - began))
+		return true
+	})
+}
+
+// bend has the way from one machine to another follow a shape.
+func (s *stage) bend(from, to int, delay shape) {
+	plain := s.distance[from][to]
+	s.follow(delay, func(extra time.Duration) { s.distance[from][to] = plain + extra })
+}
+
+// A probe is one moment's write. Its client reaches all the sound voters, and always knows the best.
+type probe struct {
+	at    time.Duration
+	saved bool
+}
+
+// probeCall is a probe's copy at one node, which is sent again until it is saved.
+type probeCall struct {
+	call
+	probe *probe
+}
+
+func (c *probeCall) answered(w *world, p *process) {
+	c.probe.saved = c.probe.saved || c.Verdict.Fate == intake.Judged
+	w.resendProbe(p, c.probe)
+}
+
+func (w *world) resendProbe(p *process, k *probe) {
+	if !k.saved {
+		w.after(50*ms, func() { w.sendProbe(p, k) })
+	}
+}
+
+func (w *world) sendProbe(p *process, k *probe) {
+	request := w.newRequest(1)
+	c := &probeCall{probe: k}
+	c.Line, c.Writes, c.Owner, c.Requests = request.Member, 1, c, [][]byte{request.Append(nil)}
+	w.input(p, func(now replica.Now) {
+		if p.desk.Accept(now.Elapsed, &c.Batch) {
+			p.calls++
+		} else {
+			w.resendProbe(p, k)
+		}
+	})
+}
+
+// timeCalls has clients write at the given nodes, and fails if one waits past the bound for its answer.
+func (s *stage) timeCalls(at set, length time.Duration) {
+	var waiting []*probe
+	s.repeat(150*ms, func() bool {
+		waiting = append(waiting, &probe{at: s.now})
+		for id := range at.ids() {
+			s.sendProbe(s.machines[id].process, waiting[len(waiting)-1])
+		}
+		return true
+	})
+	s.runUntil(length, func() bool {
+		if waiting = slices.DeleteFunc(waiting, func(k *probe) bool { return k.saved }); len(waiting) > 0 {
+			s.recovery = max(s.recovery, s.now-waiting[0].at)
+		}
+		return false
+	})
+	if s.recovery > promisedWait {
+		fail("two-seconds", "a write waited %v", s.recovery)
+	}
+}
+
+func TestRandomShapesOfDelay(t *testing.T) { playSeeds(t, runWithShapes, "elections") }
+
+// runWithShapes delays some or all links of a minority that has the leader: on the way out, on the way in, or both.
+// Those share one shape, or each node has its own.
+func runWithShapes(seed uint64, trace io.Writer) Result {
+	r := rand.New(rand.NewPCG(seed, 3))
+	voters := oneOf(r, 4, 5, 7)
+	s := newStage(voters, r, trace, func(w *weather) { w.machines = voters })
+	s.free = true
+	if s.chance(0.75) {
+		s.drawRegions()
+	}
+	return s.result(catch(func() {
+		slow := nodes(s.leaderUnderLoad(2500 * ms))
+		for size := 1 + r.IntN((voters-1)/2); slow.size() < size; {
+			slow |= setOf(s.pick(s.all &^ slow))
+		}
+		share, ways, alike := oneOf(r, 1, 1, 0.8, 0.5), oneOf(r, "out", "in", "both"), s.chance(0.6)
+		var delay shape
+		var climb, longest time.Duration
+		for id := range slow.ids() {
+			if delay == nil || !alike {
+				delay, climb = s.drawShape()
+				longest = max(longest, climb)
+			}
+			var others set
+			for other := range (s.all &^ slow).ids() {
+				if !s.chance(share) {
+					continue
+				}
+				if others |= setOf(other); ways != "in" {
+					s.bend(id, other, delay)
+				}
+				if ways != "out" {
+					s.bend(other, id, delay)
+				}
+			}
+			s.logf("that is between %s and %v, %s", nameOf(id), others, ways)
+		}
+		s.timeCalls(s.all&^slow, min(longest, 8*time.Second)+4*time.Second)
+	}))
+}
+
+func TestRandomShapesOfDelayOnLines(t *testing.T) { playSome(t, 5, runWithShapesOnLines) }
+
+// runWithShapesOnLines delays the pipes of the leader's region. The links then take the delay for a queue, and slow down.
+func runWithShapesOnLines(seed uint64, trace io.Writer) Result {
+	s := newStage(7, rand.New(rand.NewPCG(seed, 3)), trace, sevenMachines)
+	return s.result(catch(func() {
+		s.layLines()
+		s.found()
+		s.elect(1)
+		s.runFor(2 * time.Second)
+		if s.free = true; s.chance(0.5) {
+			s.logf("the load is heavy")
+			s.takeWhatFits()
+		}
+		s.runFor(time.Second + s.upTo(time.Second))
+		delay, climb := s.drawShape()
+		ways := oneOf(s.random, "out", "in", "both")
+		s.logf("that is %s", ways)
+		s.follow(delay, func(extra time.Duration) {
+			for far := 1; far < regionCount; far++ {
+				if ways != "in" {
+					s.setPipe(0, far, lines.Quality{Delay: extra})
+				}
+				if ways != "out" {
+					s.setPipe(far, 0, lines.Quality{Delay: extra})
+				}
+			}
+		})
+		s.timeCalls(nodes(2, 3, 5, 6), min(climb, 8*time.Second)+4*time.Second)
+	}))
+}
