@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/budget"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestABatchWhoseVerdictIsLostIsSentAgainInTime(t *testing.T) {
@@ -27,8 +26,11 @@ func TestALargeBatchIsNotSentAgainWhileItCrossesANarrowLink(t *testing.T) {
 		t.Fatal("the desk turns the batch away")
 	}
 	s.expect(1)
-	s.now += size * time.Second / bytesPerSecond
-	known.Bug(t, "large-call-is-forwarded-twice", func() error {
-		return known.Excess("the number of further copies", len(s.Ready(s.now, &s.status, s.room).Send), 0, 1)
-	})
+	sent := s.now
+	s.Unsent = func(string) int { return max(0, size-int((s.now-sent).Seconds()*bytesPerSecond)) }
+	for ; s.now < sent+size*time.Second/bytesPerSecond+budget.Queue; s.now += budget.Heartbeat {
+		s.expect(0)
+	}
+	s.now += budget.Commit // its verdict has been lost
+	s.expect(0, Unknown)
 }

@@ -169,6 +169,14 @@ func (l *link) room(lane Lane) int {
 	return max(0, laneBytes-l.conn.Unsent())
 }
 
+// unsent counts all lanes of a link that is one connection.
+func (l *link) unsent(lane Lane) int {
+	if l.moved[lane].Load() {
+		return l.braid.Unsent(int(lane))
+	}
+	return l.conn.Unsent()
+}
+
 // misjudged tells whether a link that passed for long, perhaps while a machine was overloaded, has proved short.
 // One connection would serve it better, so a new link is dialled to replace it.
 func (l *link) misjudged() bool {

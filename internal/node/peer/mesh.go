@@ -131,6 +131,14 @@ func (m *Mesh) Room(to string, lane Lane) int {
 	return 0
 }
 
+// Unsent returns how many bytes wait to leave by a lane to a node.
+func (m *Mesh) Unsent(to string, lane Lane) int {
+	if l := m.linkTo(to); l != nil {
+		return l.unsent(lane)
+	}
+	return 0
+}
+
 func (m *Mesh) linkTo(name string) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
