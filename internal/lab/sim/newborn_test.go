@@ -47,3 +47,22 @@ func TestTheFirstRealDateOfALedgerIsNoLeap(t *testing.T) {
 		s.expectLedgerTime(0)
 	})
 }
+
+// The first leader's tail is all that the ledger has, and only one of the two voters that come back holds it.
+func TestANewLedgerWhoseClocksAllFallBackBeforeItsFirstCommit(t *testing.T) {
+	storyFromGenesis(t, 3, func(s *stage) {
+		s.block(sentBy(1), sentTo(3), hasEntries)
+		s.block(sentTo(1), kind(consensus.KindAck, consensus.KindReading))
+		s.tamper(withoutSignatures)
+		s.stand(1)
+		s.runFor(100 * ms)
+		s.expect(s.node(2).status.Size > s.node(3).status.Size && s.held.size == 1, "n2 alone has a tail")
+		s.kill(1, 2, 3)
+		s.setClocks(-20 * year)
+		s.filters, s.free = nil, true
+		s.restart(2)
+		s.restart(3)
+		s.load(50 * ms)
+		s.expect(s.runUntil(promisedWait, func() bool { return s.held.size > 1 && s.held.writtenAt > 0 }), "a write commits")
+	})
+}

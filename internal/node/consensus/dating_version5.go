@@ -132,7 +132,13 @@ func (d *dater) timeToTell(leaders entry.Time) entry.Time {
 	return max(d.date(), min(leaders, credible))
 }
 
-func (d *dater) holdsWrites() bool { return d.leap.wait > 0 || d.awaitsMembers() }
+func (d *dater) holdsWrites() bool { return d.leap.wait > 0 || d.awaitsMembers() || d.awaitsFirstClocks() }
+
+// awaitsFirstClocks tells whether the ledger is new, and is about to get its first clock entry. An earlier date would rest on the
+// leader's word alone, and voters whose clocks have since gone back would refuse it.
+func (d *dater) awaitsFirstClocks() bool {
+	return d.log.Time() < undatedBefore && d.log.Roster().Has(governance.VotersClocks)
+}
 
 // highestTerm is the last term that release 0.5.0 enters on another's word, and so this node too while such nodes may run: the
 // number of milliseconds since 1970. The other voters' clocks count only as far as a majority's do.

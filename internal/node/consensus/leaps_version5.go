@@ -54,7 +54,7 @@ func (d *dater) awaitsMembers() bool {
 // that clocks can be set while no member is connected. A write makes the leap, also one that a rule
 // turns down for a date that has passed, and that has asked for this root entry.
 func (d *dater) rootDate(asked bool) entry.Time {
-	if d.clock.since(d.informedSince) < d.timing.JumpWait && !asked && d.wouldLeap() {
+	if d.awaitsFirstClocks() || d.clock.since(d.informedSince) < d.timing.JumpWait && !asked && d.wouldLeap() {
 		return d.log.Time()
 	}
 	return d.date()
