@@ -42,6 +42,7 @@ Elections, replication, changes of the voters and ledger time.
 - [A leader with a hung disk had no heir among voters that had given way](consensus/no-heir-after-give-way.md)
 - [A node that reopened its stores believed a jump of its clock at once](consensus/reopen-believes-clock-jump.md)
 - [Voters that start with slow clocks and an old log delay writes by 5 s](consensus/slow-clocks-and-old-log.md)
+- [A new ledger's first date rested on its leader's word](consensus/first-date-before-first-clocks.md)
 - [Slow clocks delay writes at a change of leader](consensus/slow-clocks-at-change-of-leader.md)
 - [Slow clocks on most of the voters that were left delayed a change of leader](consensus/slow-clocks-delay-writes.md)
 - [A change of nodes does not wait for a voter whose link has just grown long](consensus/transition-leaves-voter-behind.md)
@@ -115,7 +116,8 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
 - [A link stays on strands that a firewall has forgotten (partly fixed)](links/forgotten-strands.md)
 - [A leader stays on a line that loses most of its packets](links/leader-stays-on-bad-line.md)
-- [Three seeds of bad lines are late under version 6 (open)](links/tails-of-bad-lines.md)
+- [Three seeds of bad lines are late under version 6](links/tails-of-bad-lines.md)
+- [A leader whose delay grew gradually led on](../decisions/judged-by-answers.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 - [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)
 - [A silent first nameserver held up writes, and status called every node down](links/first-nameserver-down.md)
@@ -124,7 +126,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Twelve voters save nothing for seconds on pipes of 1 Mbit/s (open)](links/narrow-pipes-stall-twelve.md)
 - [One fault could break the bound by the timers alone](links/timers-pass-the-bound.md)
 - [A node stopped at its start, because it still held its own port](links/port-still-held-after-standing-by.md)
-- [A large call is forwarded twice over a narrow link (open)](links/large-call-is-forwarded-twice.md)
+- [A large call is forwarded twice over a narrow link](links/large-call-is-forwarded-twice.md)
 - [Writes stall while a needed voter's connections keep being reset (open)](links/resets-stall-needed-voter.md)
 - [While lookups failed, one reset of the connections halted the ledger](links/failing-dns-halts-ledger.md)
 

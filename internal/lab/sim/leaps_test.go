@@ -127,6 +127,7 @@ func TestALeaderThatHasStayedUpMakesNoLeapWithThoseThatComeBack(t *testing.T) {
 				s.runFor(700 * ms)
 				s.membersReach = c.after
 				s.runFor(2 * time.Second)
+				s.elect(1)
 				if s.held.hasClocks { // A hold may leave ledger time behind by as long as no leader ran.
 					s.recover()
 				} else {

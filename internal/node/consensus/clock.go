@@ -18,7 +18,7 @@ type clock struct {
 	now         time.Duration
 	longestStep time.Duration
 	pausedAt    time.Duration // when the last longer step ended
-	lateAt      time.Duration // when it last ran over a heartbeat later than it had asked to
+	lateAt      time.Duration // when it last ran over a heartbeat later than it had asked to or, as leader, kept a ping waiting
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
 	// Under version 5.

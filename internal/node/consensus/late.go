@@ -41,7 +41,6 @@ func (c *Core) leaderAnswersLate() bool {
 }
 
 // leaderIsLate tells whether the leader has just answered late, while this node's other links are no slower than usual.
-// A bad line lets some answers through in time, so one of those changes nothing.
 func (c *Core) leaderIsLate() bool {
 	f := c.following
 	return f != nil && c.clock.now < f.watch.lateUntil && !c.farther()
@@ -86,6 +85,7 @@ func (c *Core) watchLateness() {
 		return
 	}
 	f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement())
+	// A bad line lets some answers through in time, so while commits are overdue only their catching up ends the complaint.
 	if c.leaderAnswersLate() || f.watch.overdue && c.clock.now < f.watch.lateUntil {
 		f.watch.lateUntil = c.clock.now + c.timing.Silence
 	}

@@ -121,6 +121,9 @@ func (c *Core) onPong(from string, m *Message) {
 
 func (c *Core) onPing(from string, m *Message) {
 	sentAt := m.SentAt
+	if c.leading != nil && c.clock.waited(m) > c.timing.doubtAfter() { // its followers must not blame its links for that
+		c.clock.lateAt = c.clock.now
+	}
 	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
 		sentAt = max(sentAt, min(sentAt+c.clock.waited(m), math.MaxInt64-1)) // the peer chooses SentAt, so the sum may overflow
 	}

@@ -14,12 +14,12 @@ const (
 	Failed                      // its storage has lately cost it the lead
 	Narrow                      // and its line
 	Wider                       // its links have just passed the leader's trial
-	Farther                     // its links to the other voters have grown longer, so the leader's are not alone in that
+	Farther                     // its links to the other voters have grown longer; only a leader of release 0.5.0 reads this
 )
 
 // The traits of a heartbeat, beside Said. They use the same bits. A resignation may have Beside too.
 const (
-	Excused  Traits = Idle     // the leader knows why it is late, so followers must not start a trial unasked
+	Excused  Traits = Idle     // the cause of any lateness would go with the lead, so followers must not start a trial unasked
 	Beside   Traits = Narrow   // the follower gets its entries in time while a quorum does not, so it would lead behind the same line
 	Decisive Traits = Wider    // a voter that passes this trial may oust the leader
 	Overdue  Traits = SlowDisk // a commit is taking far longer than the round trip to a majority

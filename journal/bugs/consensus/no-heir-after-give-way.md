@@ -18,7 +18,7 @@ has not been heard yet, and a voter without the history got the lead.
 On a crowded machine every voter is reluctant, for its slow syncs, which had kept the rules for slow links quiet. So a reluctant voter counts for
 those only if it says that it is idle.
 
-**Test.** `TestLeaderWhoseSyncsHangPassesTheLeadToVotersThatGaveWay`, `TestLeaderBehindSlowLinksPassesTheLeadToVotersThatGaveWay`,
+**Test.** `TestLeaderWhoseSyncsHangPassesTheLeadToVotersThatGaveWay`, `TestLeaderBehindSlowLinksIsReplacedByVotersThatGaveWay`,
 `TestLeaderThatGivesWayTriesEveryHeir` and `TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead`. The find's script: a gap of 0.1 s.
 
 **Cost.** One byte in each ack. A voter that has given way may lead again within its hour, if the leader's disk or links fail.

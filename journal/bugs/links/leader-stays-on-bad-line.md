@@ -55,7 +55,7 @@ The first form cost an election when all routes grew by 110 ms. Late followers p
 
 **What it costs.** More trials on paths that are bad for all. Nodes of 0.4.0 neither send nor read the heartbeat's new bit, so a leader of that release stays as before.
 
-**What remains** is `bad-line-left-late`. Noticing takes about 0.6 s, the trial 0.54 s, and the election and a commit 0.55 s, so there is little slack. With half lost, 1 seed of 24 waited 2.07 s.
+**What remained** was `bad-line-left-late`, which [a later rule](../../decisions/judged-by-answers.md) closes. Noticing takes about 0.6 s, the trial 0.54 s, and the election and a commit 0.55 s, so there is little slack. With half lost, 1 seed of 24 waited 2.07 s.
 With 70% lost only on the way out, 2 of 12 waited up to 2.28 s. The fault suite cannot make one region's line bad, so **none of this has run on real packets.**
 
 **The tail is longer than those six seeds showed.** The clock entry of version 6 shifted the simulator's random draws, and the same seeds then failed. The code from before that change has the same tail on more seeds.
@@ -66,4 +66,4 @@ With 70% lost only on the way out, 2 of 12 waited up to 2.28 s. The fault suite 
 | 28% both ways | 150 | 1 | 2.5 | 1 | 2.4 |
 | 70% on the way out | 30 | 6 | 7.8 | 12 | 7.8 |
 
-**Tests.** `TestALeadersBadLineHoldsNoWriteUp` holds 28%, 50% and 70% to the bound, but for one seed at 28%. The last was an expected failure. `TestALeadersLineThatIsBadOneWayHoldsNoWriteUp` has the remainder.
+**Tests.** `TestALeadersBadLineHoldsNoWriteUp` holds 28%, 50% and 70% to the bound, and `TestALeadersLineThatIsBadOneWayHoldsNoWriteUp` 70% on the way out.

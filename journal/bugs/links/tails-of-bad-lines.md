@@ -1,4 +1,4 @@
-# Three seeds of bad lines are late under version 6 (open)
+# Three seeds of bad lines are late under version 6
 
 **Found by** the simulator's tests of bad lines, when new ledgers moved to version 6. A model traced them. All figures are from the simulator, and none of this has run on real packets.
 
@@ -63,15 +63,13 @@ With A all four cases of bad lines meet their tests' earlier limits. But it does
 **B. The leader stops taking writes when an entry has waited a round trip and 200 ms,** in place of 400 ms. On pipes as in seed 9, A and B together bring the worst of 60 seeds from 2.27 to 1.69 s, and the median from 1.43 to 1.25 s.
 The seeds with one strain and those of bad lines then meet their earlier limits.
 
-**Neither is in the product.** A alone fails two tests. B acts on every write between regions, and leaves only 50 ms above the queue that the leader aims for, so at the peak it may turn writes away. A may cost elections on busy machines.
-Only real nodes can show either. [The patch](tails-of-bad-lines.patch) has both. Before it goes in, it needs the whole simulator, the fault suite's `narrow`, `lossy` and `policed`, and a run at the peak between regions. None of those has run with it.
+**Neither went in as it stood.** A alone failed two tests. B acts on every write between regions, and leaves only 50 ms above the queue that the leader aims for, so at the peak it might turn writes away.
 
-## Tests
+## The fix
 
-All run under the newest version, with their earlier seeds. Three runs are expected failures, each with a ceiling of its own, and every other keeps its earlier limit.
+A is now part of [the one rule for late answers](../../decisions/judged-by-answers.md).
 
-| test | run | ceiling, s |
-|---|---|---|
-| `TestALeadersLineThatIsBadOneWayHoldsNoWriteUp` | seed 4 | 6.1 |
-| `TestALeadersBadLineHoldsNoWriteUp` | seed 4 with 28% lost | 2.4 |
-| `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite` and `TestTwoStrainsInARowCostNoElectionAndNoLateWrite` | seed 9 | 2.7 |
+In place of B, the leader goes by progress. Once an entry has queued for 150 ms, it takes nothing while the acks' present rate would need over a round trip and 400 ms for what is under way.
+A steady queue at the peak drains at the rate at which it fills, so there the limit is as before. On pipes as in seed 9, with or without loss, 150 new seeds had a median of 1.05 s and a worst wait of 1.88 s.
+
+The three seeds have lost their excuses, and so have the seeds with two strains.
