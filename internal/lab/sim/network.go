@@ -30,7 +30,8 @@ type network struct {
 	// line is the bytes of entries that a link carries in a second, or 0 for any, and freeAt when it has sent all so far.
 	line    [maxMachines][maxMachines]int
 	freeAt  [maxMachines][maxMachines]time.Duration
-	oneLane bool // all other messages wait behind them, as on a short link
+	queued  [maxMachines][maxMachines]int // bytes in all
+	oneLane bool                          // all other messages wait behind them, as on a short link
 	// delayForward may keep a message about forwarded writes, by returning true. arrive delivers it.
 	delayForward func(from int, m *intake.Message, arrive func()) bool
 }
@@ -73,11 +74,19 @@ func (w *world) post(from, to int, m *replica.Message) {
 	var queued time.Duration
 	if rate, free := w.line[from][to], &w.freeAt[from][to]; rate > 0 && (m.InStream() || w.oneLane) {
 		*free = max(*free, w.now) + time.Duration(len(m.Append(nil)))*time.Second/time.Duration(rate)
-		queued = *free - w.now
+		queued, w.queued[from][to] = *free-w.now, w.queued[from][to]+len(m.Append(nil))
 	}
 	for again := true; again; again = w.chance(w.weather.duplicate) {
 		w.deliver(queued+w.travel(from, to, lane), l)
 	}
+}
+
+// trickled returns how many bytes have crossed a narrow line that has one lane.
+func (w *world) trickled(from, to int) uint64 {
+	if !w.oneLane {
+		return 0
+	}
+	return uint64(max(0, w.queued[from][to]-int(float64(w.line[from][to])*max(0, w.freeAt[from][to]-w.now).Seconds())))
 }
 
 // travel draws the time that a message takes.

@@ -135,7 +135,11 @@ func (w *world) wake(p *process, at time.Duration) {
 // ready carries out a replica's effects.
 func (w *world) ready(p *process) {
 	if w.width != nil {
-		p.Gauge(w.clockOf(p), func(to string) replica.Width { return w.width(p.id, idOf(to)) })
+		p.Gauge(w.clockOf(p), func(to string) replica.Width {
+			width := w.width(p.id, idOf(to))
+			width.Trickled = w.trickled(idOf(to), p.id)
+			return width
+		})
 	}
 	effects := p.Ready(w.clockOf(p))
 	for _, e := range effects.Events {

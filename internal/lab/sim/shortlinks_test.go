@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/trade"
 )
@@ -49,15 +48,30 @@ func TestALongTailOnShortLinksCostsNoElection(t *testing.T) {
 
 // A request cannot be split, and no heartbeat passes it.
 func TestTheLargestRequestOnShortLinksCostsNoElection(t *testing.T) {
-	known.Bug(t, "large-writes-fill-near-lines", func() error {
-		var needless int
-		story(t, 5, func(s *stage) {
-			nearLines(s)
-			s.offerLarge(1, 1, 35)
-			s.runFor(4 * time.Second)
-			needless = s.counts["elections"] - 1
-			s.save(s.leader())
+	for _, rate := range []int{1_100_000, 600_000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				nearLines(s)
+				s.narrowLines(rate, 1, 2, 3, 4, 5)
+				for range 4 {
+					s.offerLarge(1, 1, 35)
+					s.runFor(2*time.Second + s.upTo(200*ms))
+				}
+				s.offerLarge(1, 3, 35)
+				s.runFor(6 * time.Second)
+				s.expect(s.counts["elections"] == 1, "%d elections", s.counts["elections"]-1)
+				s.save(1)
+			})
 		})
-		return known.Excess("the count of needless elections", needless, 0, 2)
+	}
+}
+
+func TestALeaderWhoseOwnLineOnlyTricklesALargeRequestIsReplaced(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		nearLines(s)
+		s.narrowLines(0, 2, 3, 4, 5)
+		s.narrowLines(200_000, 1)
+		s.offerLarge(1, 1, 35)
+		s.expect(s.runUntil(time.Second, func() bool { return s.leader() > 1 }), "another node leads")
 	})
 }

@@ -132,7 +132,9 @@ func (d *dater) timeToTell(leaders entry.Time) entry.Time {
 	return max(d.date(), min(leaders, credible))
 }
 
-func (d *dater) holdsWrites() bool { return d.leap.wait > 0 || d.awaitsMembers() || d.awaitsFirstClocks() }
+func (d *dater) holdsWrites() bool {
+	return d.leap.wait > 0 || d.awaitsMembers() || d.awaitsFirstClocks()
+}
 
 // awaitsFirstClocks tells whether the ledger is new, and is about to get its first clock entry. An earlier date would rest on the
 // leader's word alone, and voters whose clocks have since gone back would refuse it.

@@ -53,6 +53,7 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 
 		Match: p.match, Stored: p.stored, MatchedAt: p.matchedAt, StoredAt: p.storedAt, LaggedAt: p.laggedAt, KeepsPace: c.keepsPace(p),
 		Unreadable: p.failedLoads > 0, EntriesLate: c.entriesLate(p), Delivered: p.delivered,
+		Receiving: c.clock.now < p.link.receivingUntil,
 
 		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip,
 		LongerBack: p.link.longerBack(), Far: c.peers.far(p.name), Shaky: c.peers.shaky(p.name),

@@ -37,6 +37,7 @@ type following struct {
 	asking        asking
 	toil          toil
 	trial         trial
+	trickle       trickle
 	refusal       Refusal
 	stored        uint64 // as last reported
 	ackOwed       bool

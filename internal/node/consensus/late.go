@@ -84,7 +84,7 @@ func (c *Core) watchLateness() {
 	if f == nil {
 		return
 	}
-	f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement())
+	f.watch.Measure(c.clock.now, c.tail.appended, f.trickle.total, c.timing.ofPlacement())
 	// A bad line lets some answers through in time, so while commits are overdue only their catching up ends the complaint.
 	if c.leaderAnswersLate() || f.watch.overdue && c.clock.now < f.watch.lateUntil {
 		f.watch.lateUntil = c.clock.now + c.timing.Silence

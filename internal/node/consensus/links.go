@@ -73,7 +73,8 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	if !l.owesPong {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
-	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts) | c.dater.membersTraits()
+	traits := Late.when(c.findsLeaderLate()) | Receiving.when(c.receiving()) |
+		Disputes.when(c.following != nil && c.following.dispute.lasts) | c.dater.membersTraits()
 	ping := &Message{
 		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
 		Clock: c.clock.reading.Wall, Members: c.clock.reading.Members, Size: c.dating().medianToTell(), Starting: c.starting(),
@@ -138,7 +139,7 @@ func (c *Core) onPing(from string, m *Message) {
 	}
 	c.peers.heardClock(from, m)
 	c.dater.heardMembers(from, m)
-	c.peers.link(from).lateUntil = c.wordUntil(m, Late)
+	c.peers.link(from).lateUntil, c.peers.link(from).receivingUntil = c.wordUntil(m, Late), c.wordUntil(m, Receiving)
 	if f := c.following; f != nil && m.Term == c.term {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
 	}

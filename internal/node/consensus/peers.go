@@ -37,13 +37,14 @@ type link struct {
 	owesPong    bool
 	owesSince   time.Duration // when the oldest unanswered ping left
 
-	startingUntil time.Duration // until then, its word that it is starting holds
-	logTime       entry.Time    // by its last pong; 0 if that did not say
-	soundUntil    time.Duration // until then, its word holds that its disk is sound
-	settled       bool          // by its last pong
-	campaigned    bool          // on this connection
-	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
-	overdueUntil  time.Duration // and that its leader's commits are overdue
+	startingUntil  time.Duration // until then, its word that it is starting holds
+	logTime        entry.Time    // by its last pong; 0 if that did not say
+	soundUntil     time.Duration // until then, its word holds that its disk is sound
+	settled        bool          // by its last pong
+	campaigned     bool          // on this connection
+	lateUntil      time.Duration // until then, its word holds that its leader's messages come late
+	overdueUntil   time.Duration // and that its leader's commits are overdue
+	receivingUntil time.Duration // and that a large message from its leader is arriving
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither

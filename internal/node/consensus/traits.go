@@ -29,6 +29,7 @@ const (
 // The traits of a ping, beside Said.
 const (
 	Late        Traits = Narrow   // see findsLeaderLate
+	Receiving   Traits = Fetching // a large message from its leader is still arriving
 	Disputes    Traits = Failed   // it has long refused its leader's entries
 	OfSeveral   Traits = SlowDisk // its members' time is the median of two members or more
 	OwnerAgrees Traits = Farther  // the clock of the member that owns it has reached that time

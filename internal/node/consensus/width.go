@@ -20,7 +20,9 @@ type Width struct {
 	Room    int  // bytes that would not wait long
 	Rate    int  // the link's limit, in bytes a second
 	Crowded bool // its path has lately been full, in either direction
-	Short   bool // it is one connection with no limit, and the other fields say nothing
+	Short   bool // it is one connection with no limit, and the fields above say nothing
+	// Trickled grows by the bytes of each message from that node that has yet to arrive whole.
+	Trickled uint64
 }
 
 // narrow tells whether a certificate with each heartbeat would take a share of the link that matters.
@@ -42,6 +44,7 @@ type gauge struct {
 
 // Gauge asks for the width of the links to far followers, if that is due. It may be called before any Ready.
 func (c *Core) Gauge(now Now, ask func(name string) Width) {
+	c.gaugeLeader(now, ask)
 	l := c.leading
 	if l == nil || now.Elapsed-l.gauge.at < gaugeInterval {
 		return

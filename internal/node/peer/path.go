@@ -23,17 +23,19 @@ func (m *Mesh) RoundTrip(to string) time.Duration {
 	return 0
 }
 
-// Pace is how a long link fares. It is zero for a short one.
+// Pace is how a link fares. A short one has only the last field.
 type Pace struct {
 	Limit     int  // as in Path
 	Crowded   bool // its path has lately been full, in either direction
 	Datagrams bool // some have passed
+	// Trickled grows by the bytes of each frame that has yet to arrive whole, on the link's first connection.
+	Trickled uint64
 }
 
 // Pace returns that of the link to a node.
 func (m *Mesh) Pace(to string) Pace {
 	if l := m.linkTo(to); l != nil {
-		return Pace{Limit: l.limit(), Crowded: l.braid.Crowded(), Datagrams: l.braid.Mailed()}
+		return Pace{Limit: l.limit(), Crowded: l.braid.Crowded(), Datagrams: l.braid.Mailed(), Trickled: l.conn.PieceBytes()}
 	}
 	return Pace{}
 }

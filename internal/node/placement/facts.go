@@ -95,6 +95,7 @@ type Voter struct {
 	KeepsPace           bool
 	Unreadable          bool // the leader cannot read the entries that it needs next
 	EntriesLate         bool // they wait in its link, and not for its window
+	Receiving           bool // a large message is on its way to it, and bytes of that keep arriving
 	Delivered           int  // the bytes that it has acknowledged in this term
 
 	// Its links.

@@ -34,7 +34,7 @@ func refused(f *Facts, _ *Memory) Decision {
 func entriesStuck(f *Facts, _ *Memory) Decision {
 	fed := func(v *Voter) bool {
 		sound := v.unhindered() && !v.Refuses && v.LongerBack < f.SuddenDelay()/2
-		return !sound || v.Match >= f.Awaited || f.since(v.MatchedAt) <= Patience(f.FailAfter(), v.Crowded)
+		return !sound || v.Receiving || v.Match >= f.Awaited || f.since(v.MatchedAt) <= Patience(f.FailAfter(), v.Crowded)
 	}
 	if f.CommitWait < f.FailAfter()+f.Reach || f.quorum(withLeader, fed) || !f.quorum(withoutLeader, (*Voter).connected) {
 		return Decision{}
