@@ -23,10 +23,15 @@ It now holds the read's own first message to 12 KiB.
 
 **Cost.** A burst after a pause opens the window over a few rounds of acknowledgements.
 
+## One large request cost an election
+
+A request is never split, and may have 1 MiB. Eleven copies of that take such a line 0.9 s, and no heartbeat passes them.
+A follower now counts the bytes of a message that is still arriving as its leader's word, and says so in its acks and pings. A trial must then beat the rate of those bytes, so a leader whose own line only trickles is still replaced.
+That needs no change to the links' framing, which putting heartbeats between the pieces would have.
+
+**Tests.** `TestTheLargestRequestOnShortLinksCostsNoElection` was the expected failure. `TestALeaderWhoseOwnLineOnlyTricklesALargeRequestIsReplaced` is its counterpart.
+
 ## What stays open
 
-`large-writes-fill-near-lines`. A request is never split, and may have 1 MiB. Eleven copies of that take such a line 0.9 s, and no heartbeat passes them.
-`TestTheLargestRequestOnShortLinksCostsNoElection` shows the needless election in the simulator. It was not tried on real nodes, where a flood of such requests may well depose each leader in turn.
-A cure needs short links that put control messages between the pieces of a large one. It has not been tried.
-
-With records of 64,000 bytes, the worst wait over three kills was still 2.4 s in one run, and 3.7 s in another, on a crowded machine. That was not traced. The flood also fills the leader's line inward, and nothing bounds that.
+`large-writes-fill-near-lines`, which is now a script on four real nodes. Large requests cost no election there, but a write across a kill in their flood waited 7.8 and 10.2 s in two runs.
+The likely cause, which was not traced, is that the flood then enters at followers, whose acks wait behind the megabytes that they forward.
