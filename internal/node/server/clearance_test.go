@@ -30,7 +30,8 @@ type clearanceAsker struct {
 	clearances chan uint64 // the calls that have been answered
 }
 
-func (c *clearanceAsker) Room(string, peer.Lane) int { return c.room }
+func (c *clearanceAsker) Unsent(string, peer.Lane) int { return 0 }
+func (c *clearanceAsker) Room(string, peer.Lane) int   { return c.room }
 
 func (c *clearanceAsker) Send(_ string, _ peer.Lane, build func([]byte) []byte) {
 	c.sent = append(c.sent, must(intake.Decode(build(nil))).Forwards...)
