@@ -139,7 +139,7 @@ func (d *dater) holdsWrites() bool {
 // awaitsFirstClocks tells whether the ledger is new, and is about to get its first clock entry. An earlier date would rest on the
 // leader's word alone, and voters whose clocks have since gone back would refuse it.
 func (d *dater) awaitsFirstClocks() bool {
-	return d.log.Time() < undatedBefore && d.log.Roster().Has(governance.VotersClocks)
+	return d.log.Time() < undatedBefore && d.log.Roster().Has(governance.VotersClocks) && d.clock.since(d.informedSince) < d.timing.failAfter()
 }
 
 // highestTerm is the last term that release 0.5.0 enters on another's word, and so this node too while such nodes may run: the
