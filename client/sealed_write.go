@@ -18,6 +18,11 @@ import (
 
 // Write gives a write on sealed documents its envelope, as it leaves. So no instruction has one, and a repeat may have another.
 func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved, err error) {
+	if write.Op == trade.OpFileInstruction && k.sealer.keyring == nil {
+		if err := k.checkClearFiling(ctx, write); err != nil {
+			return nil, err
+		}
+	}
 	if !trade.MayNameSealed(&write) {
 		return k.Client.Write(ctx, write)
 	}
@@ -41,6 +46,36 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 	}
 	e.Envelope = first.Envelope
 	return k.Client.Write(ctx, e.Write())
+}
+
+// checkClearFiling keeps a profile with no seeds from filing the number of what is, or must be, a sealed document.
+// The rules do not judge a filed write, so that number and its customers would be on the ledger for good.
+func (k *actionKeys) checkClearFiling(ctx context.Context, filing entry.Write) error {
+	outer, err := trade.ParseEvent(filing)
+	if err != nil {
+		return errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	e, err := (&trade.Instruction{Body: outer.Filed}).Event()
+	if err != nil {
+		return errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	roster, err := k.sealer.freshRoster(ctx, Read{})
+	if err != nil {
+		return notYet(err)
+	}
+	for _, name := range append(sealing.Names(&e), sealing.Name{Kind: trade.KindCredit, ID: e.Claim.Credit}) {
+		issuer := trade.Issuer(name.ID)
+		if name.Kind != trade.KindBill && name.Kind != trade.KindCredit || trade.IsSealed(name.ID) || roster.SealingOf(issuer).NumberKey == nil {
+			continue
+		}
+		if exists, err := k.sealer.exists(ctx, Read{}, name); err != nil {
+			return notYet(err)
+		} else if !exists {
+			return errorf(NotNow, RuleOldSeeds, "%s seals its numbers, and this profile has no seeds, so every member could read what it filed on %v %s: "+
+				"take them from another profile with 'tidewater member seeds'", issuer, name.Kind, name.ID)
+		}
+	}
+	return nil
 }
 
 // isWithheld tells whether an error is the client's own objection to a write, which the rules may allow.

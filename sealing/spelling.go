@@ -70,7 +70,9 @@ func (s spelling) event(e trade.Event) trade.Event {
 	if e.Op == trade.OpCertify { // Its reference stays clear, since a reader of a dossier has chosen it.
 		e.Claim = s.claim(of.ID, e.Claim)
 	} else {
-		e.Ref = s.text(of, Reference, e.Ref)
+		if !IsUnsealed(e.Ref) {
+			e.Ref = s.text(of, Reference, e.Ref)
+		}
 	}
 	e.Bills, e.Payees = s.bills(e.Bills, e.Payees)
 	if e.Issued = slices.Clone(e.Issued); !trade.IsSealed(e.Document) {

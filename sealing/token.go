@@ -103,8 +103,14 @@ func (d *Document) NoteFor(member string) trade.Commitment {
 	return derive(d.tagKey[:], "note", member)
 }
 
-// BlindReference returns a reference for a write on a sealed document whose key the writer lacks. Nobody can open it.
-func BlindReference(secret []byte, kind trade.Kind, id, ref string) string {
-	sum := derive(secret, "blind reference", kind.String(), id, ref)
+// UnsealedPrefix begins a reference that stays clear, and so is the same on the ledger whether or not its writer has the document's key.
+const UnsealedPrefix = "unsealed:"
+
+// IsUnsealed tells whether a reference stays clear. No token has a colon.
+func IsUnsealed(ref string) bool { return strings.HasPrefix(ref, UnsealedPrefix) }
+
+// BlindPayee returns a payee for a sealed bill whose key the writer lacks. Nobody can open it.
+func BlindPayee(secret []byte, bill, customer string) string {
+	sum := derive(secret, "blind payee", bill, customer)
 	return base64.RawURLEncoding.EncodeToString(sum[:tagSize+padStep])
 }

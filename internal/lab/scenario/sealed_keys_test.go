@@ -29,6 +29,33 @@ func (d *desk) changeMembers(change governance.MemberChange) {
 	d.equal("the vote", d.AwaitApplied(d.Context(), must(d.Pass(d.Context(), governance.Action{Members: change}))), nil)
 }
 
+func TestAProfileWithoutSeedsNeitherDrawsTwiceNorFilesInTheClear(t *testing.T) {
+	d := newSealedDesk(t, "shipper1", "bank1", "bank2")
+	d.script(`
+		bank1    0 credit issue --file a --number L --beneficiary bank2:acme --expiry 2999-01-01
+		shipper1 0 bill issue --file a --number A --holder bank2 --blank
+		bank2    0 credit present bank1/L --percent 10 --file a --ref one`)
+	present := "credit present " + d.sealedID("bank1", "credit", "bank1/L") + " --percent 10 --file a"
+	d.loseSeeds("bank2")
+	d.script(strings.ReplaceAll(`
+		bank2 3 $P --ref one --even-if-unreadable => neither seal the reference
+		bank2 0 $P --ref unsealed:two
+		bank2 0 $P`, "$P", present))
+	for _, e := range []trade.Event{
+		{Op: trade.OpTransfer, Document: "shipper1/A", Version: 1, Holder: party("bank1:" + planted)},
+		{Op: trade.OpIssueCredit, Document: planted, CreditParties: trade.CreditParties{Beneficiary: party("bank1:acme")}, Expiry: trade.MaxExpiry, Cap: trade.Whole, Commitment: trade.Commitment{1}},
+	} {
+		_, err := d.client("bank2").Do(t.Context(), client.Action{Event: e, HasVersion: true, ForApproval: true})
+		d.equal("the refusal names the seeds", strings.Contains(fmt.Sprint(err), "this profile has no seeds"), true)
+	}
+	d.equal("a node has a filed text", d.holds(d.NodeDir("n1"), planted), false)
+	d.script(strings.ReplaceAll(`
+		bank2 0 member seeds --add bank2.backup
+		bank2 0 $P --ref one => Already saved
+		bank2 0 $P --ref unsealed:two => Already saved`, "$P", present))
+	d.equal("the drawings", strings.Count(d.shell("bank1", "tidewater credit show bank1/L", 0), " presented "), 3)
+}
+
 func TestTitleOutlivesALostSeed(t *testing.T) {
 	d := newSealedDesk(t, "shipper1", "bank1", "bank2")
 	d.script(`
@@ -43,8 +70,9 @@ func TestTitleOutlivesALostSeed(t *testing.T) {
 		bank1    3 bill transfer $A --to bank2:mill => name only a member
 		bank1    3 bill pledge $A => cannot read
 		bank1    0 bill pledge $A --even-if-unreadable
-		bank1    0 bill note $A --file c --ref PLANTED
-		bank1    0 bill note $A --file c --ref PLANTED => Already saved
+		bank1    3 bill note $A --file c --ref PLANTED => neither seal the reference
+		bank1    0 bill note $A --file c --ref unsealed:n
+		bank1    0 bill note $A --file c --ref unsealed:n => Already saved
 		bank1    0 bill release $A --to bank2
 		bank2    0 bill surrender $A
 		shipper1 0 bill accept shipper1/A

@@ -1,6 +1,6 @@
 # The first form of sealing trusted old seeds and false payees
 
-[A review](../../checks/sealing-reviewed.md) found the first five, and rereading the client found the rest. None was released.
+[A review](../../checks/sealing-reviewed.md) found the first five, rereading the client found three, and trying the commands found the last two. None was released.
 
 | what was done | what happened | the fix |
 |---|---|---|
@@ -12,5 +12,7 @@
 | A filed issue was repeated after a new seed. | It had another label, and so was filed again, though it may have been cancelled. | The client looks for its instruction under each other seed. |
 | A member that only reads ran `member seal` again, as one must after a recovery. | That drew a number secret, for good. | Only a profile with no seed draws one unasked. |
 | A stranger checked a sealed bill's file. | The verdict was `unreadable`, but `live` was true. | It is false. |
+| A presentation was repeated under its reference after the profile got the credit's key. | Without the key the reference had been hidden in another way, so there were two drawings. | A reference has one form. Without the key, only one that begins with `unsealed:` will do, and that is never sealed. |
+| A profile with no seeds filed a write by its number. | The rules do not judge a filed write, so the number and customers were on the ledger in the clear. | The client files no unknown clear number of an issuer that seals. A client of 0.5.0 still can. |
 
-The tests are `TestAnOldSeedNeverBecomesTheNewest`, `TestOneCargoIsPaidForOnceWhicheverDocumentsAreSealed`, `TestClearBillsOfTwoCustomersAreNotMergedIntoASealedOne`, `TestOneNumberIsOneBillAndOneCargoIsPaidForOnceAcrossSealing`, `TestSealedWritesUnderDualControl` and `TestSealedDocumentsThroughTheGateway`.
+The tests are `TestAnOldSeedNeverBecomesTheNewest`, `TestOneCargoIsPaidForOnceWhicheverDocumentsAreSealed`, `TestClearBillsOfTwoCustomersAreNotMergedIntoASealedOne`, `TestOneNumberIsOneBillAndOneCargoIsPaidForOnceAcrossSealing`, `TestSealedWritesUnderDualControl`, `TestAProfileWithoutSeedsNeitherDrawsTwiceNorFilesInTheClear` and `TestSealedDocumentsThroughTheGateway`.
