@@ -106,6 +106,25 @@ func (k *actionKeys) readEarlierPayments(ctx context.Context, state *checkedStat
 	return nil
 }
 
+// checkNoTwins keeps the member from paying or lending against a bill whose number it knows under another id too.
+func (k *actionKeys) checkNoTwins(ctx context.Context, e *trade.Event, state checkedState, documents map[sealing.Name]*sealing.Document) error {
+	if k.overruled || e.Op == trade.OpPresent || e.Op == trade.OpReimburse { // Those come before the choice to pay, and after it.
+		return nil
+	}
+	for _, b := range state.bills {
+		number := sealing.Name{Kind: trade.KindBill, ID: b.ID}
+		if d := documents[number]; d != nil {
+			number.ID = d.ClearID()
+		} else if state.roster == nil || state.roster.SealingOf(trade.Issuer(b.ID)).NumberKey == nil {
+			continue
+		}
+		if err := k.sealer.checkNoTwin(ctx, Read{}, number, b.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func unreadable(kind trade.Kind, id, what string) error {
 	return errorf(NotNow, RuleUnreadable, "this profile cannot read %s %v %s: ask a party to grant its key, or say that the write is to go ahead even if it is unreadable", what, kind, id)
 }

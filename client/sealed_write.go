@@ -147,6 +147,8 @@ func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []b
 	}
 	if k.sealer.keyring == nil {
 		return nil, nil
+	} else if err := k.checkNoTwins(ctx, e, state, documents); err != nil {
+		return nil, err
 	}
 	err = k.sealer.underRoster(ctx, func(roster *governance.Roster) error {
 		grants, err := k.grants(roster, e, documents, state.credit)

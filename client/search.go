@@ -103,6 +103,11 @@ func (c *Client) Search(ctx context.Context, read Read, query SearchQuery) (*Sea
 	if err != nil {
 		return nil, errorf(WrongCall, trade.RuleMalformed, "%v", err)
 	}
+	if query.Number != "" || query.Customer != "" {
+		if err := c.sealer().checkReads(ctx, read); err != nil {
+			return nil, err
+		}
+	}
 	return inOneEra(c, func(order *receipt.Trust) (*SearchPage, error) {
 		var found *book.Found
 		err := c.askBook(ctx, order, read, query.Progress, func(b book.Book, names []string) (_ book.Place, err error) {

@@ -3,6 +3,7 @@ package sealing
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -39,6 +40,9 @@ func (f Field) alphabet() alphabet {
 	return base64.RawURLEncoding
 }
 
+// ErrStandIn is why a StandIn cannot be hidden.
+var ErrStandIn = errors.New("only stands for one that could not be read")
+
 // Check says why a text cannot be hidden in a sealed document.
 func (f Field) Check(text string) error {
 	limit, valid := MaxReferenceLength, !strings.Contains(text, "\x00")
@@ -54,7 +58,7 @@ func (f Field) Check(text string) error {
 	case len(text) > limit:
 		return fmt.Errorf("the %s %.80q has %d bytes, and in a sealed document the limit is %d", f, text, len(text), limit)
 	case IsStandIn(text):
-		return fmt.Errorf("%s only stands for a %s that could not be read", text, f)
+		return fmt.Errorf("the %s %s %w", f, text, ErrStandIn)
 	case !valid:
 		return fmt.Errorf("%q is no valid %s", text, f)
 	}

@@ -77,12 +77,14 @@ func TestTitleOutlivesALostSeed(t *testing.T) {
 		bank2    0 bill surrender $A
 		shipper1 0 bill accept shipper1/A
 		bank1    1 credit issue --file a --number L --beneficiary bank2 --expiry 2999-01-01 => use a profile that has its seeds
+		bank1    3 search --customer acme => lacks the newest seed
 		bank1    2 member seal => whose seed this profile lacks
 		bank1    0 member seal --new-seed
 		bank1    3 credit issue --file a --number L --beneficiary bank2 --expiry 2999-01-01 => lacks the secrets
 		bank1    1 bill show shipper1/B
 		shipper1 0 bill grant shipper1/B --to bank1
 		bank1    0 bill show shipper1/B => bank1:acme
+		bank1    3 bill transfer shipper1/B --to bank2:~SAAAAAAAAAAAAAAAA => only stands for
 		bank1    0 bill transfer shipper1/B --version 1 --to bank2:mill => Already saved
 		bank1    2 member seal --new-number-secret => only after a vote
 		bank1    0 member seeds --add bank1.backup
@@ -113,7 +115,10 @@ func TestTitleOutlivesALostSeed(t *testing.T) {
 	fresh := must(client.Open(d.path("fresh"), client.Options{}))
 	defer fresh.Close()
 	must(fresh.Write(t.Context(), issue.Write()))
-	d.script("bank1 0 list\nbank1 2 bill pledge shipper1/B => more than once; " + twin.ID)
+	d.script(strings.ReplaceAll(`
+		bank1 2 bill pledge $T => more than once
+		bank1 2 bill pledge shipper1/B => more than once; $T
+		bank1 0 bill pledge $T --even-if-unreadable`, "$T", twin.ID))
 }
 
 func TestAStolenSeedOpensNothingNew(t *testing.T) {
