@@ -25,6 +25,7 @@ type memtable struct {
 	slots   []uint64
 	used    int
 	pending []uint64 // scratch for Write
+	wider   []uint64 // the slots that index will move to, or nil
 	readers atomic.Int32
 }
 
@@ -59,7 +60,7 @@ func (m *memtable) successor(flushed *memtable) *memtable {
 		next.log = make(changeLog, 0, room)
 	}
 	if cap(next.slots) < slots {
-		next.slots = make([]uint64, slots) // Unlike append, make can be interrupted: see appendInPieces.
+		next.slots = newSlots(slots)
 	} else {
 		next.slots = next.slots[:slots]
 		clear(next.slots)
@@ -82,6 +83,9 @@ func (m *memtable) with(b *Batch, c *Config) (changes, error) {
 			return added, errIndexRow
 		}
 		m.pending = append(m.pending, uint64(memtableHash(key))<<32|uint64(first+item.offset+1))
+	}
+	if needed := 2 * (m.used + len(m.pending)); needed > len(m.slots) {
+		m.wider = m.rehashed(1 << bits.Len(uint(needed-1)))
 	}
 	added.layers = append(added.layers, b.layer(first))
 	if len(m.log)+len(b.log) > cap(m.log) {
@@ -140,10 +144,10 @@ func (m *memtable) get(key []byte, hash uint32) (r row, known bool) {
 // index makes each pending change the latest of its key.
 func (m *memtable) index() {
 	const together = 64
+	if m.wider != nil {
+		m.slots, m.wider = m.wider, nil
+	}
 	for some := range slices.Chunk(m.pending, together) {
-		for 2*(m.used+len(some)) > len(m.slots) {
-			m.grow()
-		}
 		m.touch(some)
 		for _, latest := range some {
 			slot := m.slot(uint32(latest >> 32))
@@ -157,12 +161,23 @@ func (m *memtable) index() {
 	}
 }
 
-func (m *memtable) grow() {
-	old := m.slots
-	m.slots = make([]uint64, 2*len(old))
-	for _, slot := range old {
+// rehashed returns the slots in a larger table.
+func (m *memtable) rehashed(size int) []uint64 {
+	wider := memtable{slots: newSlots(size)}
+	for _, slot := range m.slots {
 		if slot != 0 {
-			*m.slot(uint32(slot >> 32)) = slot
+			*wider.slot(uint32(slot >> 32)) = slot
 		}
 	}
+	return wider.slots
+}
+
+// newSlots writes to each page, so that index meets no page fault while every look-up waits.
+func newSlots(size int) []uint64 {
+	const slotsPerPage = 512
+	slots := make([]uint64, size)
+	for i := 0; i < size; i += slotsPerPage {
+		slots[i] = 0
+	}
+	return slots
 }
