@@ -7,3 +7,5 @@ import "tidewater.example/tidewater/internal/wake"
 const nappingThreads = 0
 
 func calmMonitor(wake.Signal) {}
+
+func widenDescriptorTable() {}
