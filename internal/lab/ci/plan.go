@@ -16,6 +16,8 @@ const (
 
 	faults     = test + "./internal/lab/faults "
 	manyVoters = "VotersAndFiftyMembers"
+	outage     = "TestGateway/stop_and_outage"
+	notTimed   = "-skip '" + manyVoters + "|" + outage + "'"
 )
 
 var (
@@ -65,6 +67,7 @@ func timedJobs() []job {
 		// A link whose ends are starved of the processor is rightly dropped, and these tests demand that it stays.
 		{"many-voters", 8, test + "./internal/node -run TwentyFive" + manyVoters},
 		{"race-many-voters", 8, race + test + "./internal/node -run Thirteen" + manyVoters},
+		{"gateway-outage", 8, race + test + "./internal/member/gateway -run " + outage},
 		{"links", 8, test + "./internal/node/peer"},
 		{"race-links", 8, race + test + "./internal/node/peer"},
 		late("slow-after-a-liar", 8),
@@ -96,8 +99,8 @@ func untimedJobs() ([]job, error) {
 		}
 	}
 	return []job{
-		{"race-nodes", 12, race + test + "-p 5 -skip " + manyVoters + racedNodes},
-		{"nodes", 8, test + "-p 5 -skip " + manyVoters + nodes},
+		{"race-nodes", 12, race + test + "-p 5 " + notTimed + racedNodes},
+		{"nodes", 8, test + "-p 5 " + notTimed + nodes},
 		{"race-drills", 6, race + test + "./internal/lab/faults/disaster ./internal/lab/faults/rivals"},
 		{"console", 3, "web/console/check; scripts/known-issues con5-slow-reload-leaves-token-on-disk"},
 		{"scripts", 8, "scripts/known-issues"},

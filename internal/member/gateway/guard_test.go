@@ -151,7 +151,6 @@ func (s signalled) Read(b []byte) (int, error) {
 	return s.Reader.Read(b)
 }
 
-// stopAndOutage freezes the nodes, so that a write is in flight for as long as the test likes.
 func (s *served) awaitReady(t *testing.T) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
@@ -164,6 +163,8 @@ func (s *served) awaitReady(t *testing.T) {
 	t.Fatal("the gateway does not get ready")
 }
 
+// stopAndOutage freezes the nodes, so that a write is in flight for as long as the test likes.
+// A write just after they wake has 3 s, so CI runs this among its timed jobs.
 func (w *world) stopAndOutage(t *testing.T) {
 	g := serve(t, w.Network, "bank1", client.Options{Timeout: 3 * time.Second})
 	g.awaitReady(t)
@@ -173,7 +174,6 @@ func (w *world) stopAndOutage(t *testing.T) {
 	g.text(t, "/readyz", http.StatusServiceUnavailable)
 	g.send(t, "/v1/records/show?id=outage", nil).is(t, 503, "not now", "no-leader", "no answer from")
 	check(t, w.Resume(w.Nodes()...))
-	g.awaitReady(t) // Its short timeout is for the outages, and not for the election after them.
 	g.ok(t, "/v1/records/put", at("outage", 1, object{"value": ""}))
 
 	check(t, w.Pause(w.Nodes()...))
@@ -193,7 +193,6 @@ func (w *world) stopAndOutage(t *testing.T) {
 		t.Errorf("the stream outlived the gateway, with event %s", id)
 	}
 	check(t, w.Resume(w.Nodes()...))
-	w.as("bank1").awaitReady(t)
 	expect(t, w.as("bank1").ok(t, "/v1/records/put", at("outage", 2, object{"value": ""})), object{"version": 3})
 	expect(t, w.as("bank1").ok(t, "/v1/records/history?id=outage", nil), object{"total": 3})
 }

@@ -13,4 +13,4 @@ All three then remembered their replay. The test now judges the feed's first pag
 
 **`TestAListOfLargeDrawingsComesInPages`** sent 1,000 presentations of 60 bills in one call with one timeout. A turn at the leader lasts 40 ms, and the rest is sent again, so on a slow leader the work grows with the square of the call. It now sends 20 at a time.
 
-**`TestGateway/stop_and_outage`** gave its client 3 s, so that calls fail quickly in an outage. The same 3 s had to cover the election afterwards. It now waits until the gateway is ready. Twenty starved runs did not show this failure, so the cause is inferred.
+**`TestGateway/stop_and_outage`** gave its client 3 s, so that calls fail quickly in an outage. The same 3 s had to cover the election afterwards. It now waits for the gateway before its first write, and CI runs it among the timed jobs. Twenty starved runs did not show this failure, so the cause is inferred.
