@@ -11,6 +11,7 @@ Elections, replication, changes of the voters and ledger time.
 - [Wrong clocks decided deadlines, delayed writes and split terms (fixed from version 6)](consensus/wrong-clocks-decided-deadlines.md)
 - [A lapse came open again when the voters' clocks fell back](consensus/held-lapse-reopens.md)
 - [A start that was a year fast made deadlines pass against a right member](consensus/year-ahead-lapses-at-once.md)
+- [A deadline came open when the voters fell back from a time that no clock entry had](consensus/fall-back-before-a-clock-entry.md)
 - [A restarted node told its clients the date of its last entry](consensus/restarted-node-tells-stale-time.md)
 - [A candidate changed its rank unseen, and split the vote](consensus/candidate-changes-its-rank.md)
 - [A dishonest leader stopped writes by beginning a transition early](consensus/early-transition-halts.md)

@@ -79,11 +79,7 @@ Another model that wrote none of them read the changes from 8be3195d to 2b012af8
 
 Seeds 7002386, 7003089 and 7009970 of `TestSeedsWithWrongClocks`, and 7017467 and 7030707 of `TestSeeds`, failed at 8be3195d. All five still fail there with the checker's rounding corrected.
 In each, a deadline that passed about 20 minutes ago is open, against two members with right clocks. At 2b012af8 the first two pass, for a cause that was not traced, and **the last three still fail**.
-
-In those three, the voters were 5 hours slow in the log's first dates, so the log never had a right one. Half of the voters and the signer were at least 20 minutes slow at the verdict.
-That is a wrong verdict, within the limit `signer-and-voters-wrong-together`. Members dispute a deadline only once the voters have fallen behind the log's dates, [by design](../decisions/voters-clocks.md).
-The checker demands more: that two right members always stop such a verdict. It was left as it is. Either two members may dispute at any time, which lets two fast ones stop every deadline and vote, or the checker must ask for a right date in the log.
-`TestASignerAndAllVotersAreSlowFromTheStart` tells the story as an expected failure.
+[A later reading](#the-three-seeds) traced those.
 
 ### Verdicts
 
@@ -100,3 +96,35 @@ The checker demands more: that two right members always stop such a verdict. It 
 | The judge's rule for `ToConfirmer` | Stricter, with a planted case. The loaded suite never makes that write. |
 | `TestAPackThatEndsWithAWrite`, `TestAPlanReadsAPackWhoseFirstPageAloneIsDamaged` | Stricter. The base must keep one more write, and must still install. |
 | `TestDisksOfBothSidesOfAForkAreRefused`, `TestASignerFindsThatTheBaseLiesOnAFork`, `TestARecoveryAfterTheVotersClocksWereFast` | Stricter. Each keeps its checks, and has one more. |
+
+## The changes for a slow host, and the last fixes
+
+A third model read 4790b0c6, a658bd3d, d677d9a3 and 1a8dd38c. It had written none of them.
+
+| test | verdict |
+|---|---|
+| `TestGateway/stop_and_outage` | **It was looser, and is restored.** A write just after the nodes woke had 3 s, and had got a minute's wait before it. The product promises that time. Only the wait before the first write stays, and CI runs the test among its timed jobs. |
+| The drills of `faults/disaster` | Looser in their sum, which may now be 20 minutes. Nothing promises how long a recovery takes, and that sum was mostly the test's own exports and audits. A step that hangs still fails within two minutes, and no check of an answer has changed. Kept. |
+| `TestTwentyFiveVotersAndFiftyMembers` | As strict in what is promised: 25 voters fail over, and a receipt has 13 signers. A data race that needs over 13 voters would now be missed. The raced run failed for a real weakness, [starved links](../decisions/ci-on-a-slow-host.md), which no test of 25 voters now shows. Kept, and not run. |
+| `TestANodeThatTookItsSnapshot…` | As strict. It holds the setting that it needs, and keeps every check. |
+| `TestAPageEndsOnce…` | As strict. It asks the same of the one page that is sure to replay. Its ten minutes bound nothing that is promised. |
+| `TestAListOfLargeDrawings…` | As strict for the list. It no longer shows that one call of 1,000 large presentations ends in time, which it did only by the way. |
+| The rivals' `checkLapsed` | Stricter. Version 5 has the old check, and both versions check the first answer of "lapsed". |
+| `TestAReaderOfAForkThatNobodyHasPooled`, `TestAPackThatEndsWithinARequest` | Each fails for its own symptom alone. The second also demands that the plan lists the loss. |
+| Numbers in the simulator and the state's harness | As strict. The number is 0 until a vote takes time back, so no other run changes. A request from before the vote is tested in `leap_test.go`, where an expected failure became a plain check. |
+
+**The fix of 1a8dd38c** is sound among honest nodes: a client numbers each request once its node tells a settled time. But only a guard signs its number, so a dishonest node can give an expired copy a new one. The manual said that no such request is saved, and now says what the leader does.
+
+### The three seeds
+
+The earlier reading took all voters for slow from the start. In fact **one voter of three** was 5 hours slow, and the first clock entry had only two readings. So `low` and the dates were slow, and `high` was right. Later half of the voters fell back.
+
+| story, with two right members | 0.5.0, by its own simulator | now |
+|---|---|---|
+| All voters are slow from the founding. | wrong | wrong |
+| One of a bare majority is slow, and the other falls back. | wrong | wrong |
+| The same, but the third voter's clock had been heard. | right | [fixed](../bugs/consensus/fall-back-before-a-clock-entry.md), unless the leader has restarted since |
+
+The first two are within [the limit](../decisions/voters-clocks.md#the-limit), so the checker demanded more than is promised. It now lets a deadline be open against two right members only if the log's dates have never reached it, and no half of the voters is over 6 minutes behind those dates.
+Its other checks still hold such a verdict to a slow signer and half of the voters. The three seeds pass. With the members' disputes planted out, seed 453 of `TestSeedsWithWrongClocks` still fails. It is the only one of the first 500 that the old checker caught.
+The 150 seeds of a usual run miss that bug, so the stories of `against_version5_test.go` must catch it. The exception also covers the third story, which has its own test.

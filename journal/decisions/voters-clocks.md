@@ -75,9 +75,10 @@ Right members narrow that. These stories are left, each with a twin in which the
 | They fall back during a hold, and no right member is connected. | They were fast, and have been set right. | Nothing waits. Release 0.5.0 was right in the story, and wrong in the twin. |
 | They are fast, against one right member. Or they fall back by under 5 minutes. | That member alone is wrong. | One member holds up no other, except for an hour after a jump of over a day. |
 | They start slow after an outage, against two right members. | There was no outage, and two members are fast or one node lies. | Those cannot stop a sound network. Release 0.5.0 is wrong in this story too. |
+| One voter of a bare majority starts slow, so that the dates are, and then half fall back, against two right members. | The other voter alone was fast and has been set, and two members are fast. | Those cannot stop a sound network. Release 0.5.0 is wrong too, [unless it had heard a third clock](../bugs/consensus/fall-back-before-a-clock-entry.md). |
 
 The simulator tells an outage as a step of every right clock, so each pair is one run there: compare `TestASignerAndAllVotersAreFastTogether` with `TestWithRightClocksNothingWaitsAfterAnOutage`.
-The last two rows are choices, since a rule could buy those verdicts with the others' time. In the third, 0.5.0 leapt too when we set one right member against one fast signer. We did not compare every way of connecting them.
+The last three rows are choices, since a rule could buy those verdicts with the others' time. In the third, 0.5.0 leapt too when we set one right member against one fast signer. We did not compare every way of connecting them.
 
 ### A second reading
 

@@ -141,3 +141,23 @@ func TestOneSlowMemberHoldsALapseBackOnlyForAWhile(t *testing.T) {
 		s.expectVerdict(300*day, year, hasPassed)
 	}, func(w *weather) { w.timing.JumpWait = 10 * time.Second })
 }
+
+// n1 is slow, and n3 dies before it has signed a reading, so the log gets no right date. But the others have heard n3's clock.
+func TestVotersFallBackFromATimeThatNoClockEntryHas(t *testing.T) {
+	storyFromGenesis(t, 3, func(s *stage) {
+		s.gateways = guests(2, gap)
+		s.machine(2).skew, s.machine(3).skew = gap, gap
+		for n := 1; n <= 3; n++ {
+			s.restart(n)
+		}
+		s.runFor(100 * ms)
+		s.elect(1)
+		s.kill(3)
+		s.free = true
+		s.expect(s.writesWithin(promisedWait), "a write commits")
+		s.runFor(3 * time.Second)
+		s.setClocks(0)
+		s.runFor(3 * time.Second)
+		s.expectVerdict(gap/2, 0, isUndecided)
+	})
+}

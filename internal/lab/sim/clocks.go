@@ -124,12 +124,27 @@ func (w *world) checkVerdict(p *process, due, skew time.Duration) {
 		fail("deadline", "%s says that a deadline in %v has passed, for a signer that is off by %v", p.name, due, skew)
 	case v == isOpen && (skew-clockError > due || !w.halfOfASet(func(id int) bool { return w.slowest[id]-2*clockError <= due })):
 		fail("deadline", "%s says that a deadline in %v is open, for a signer that is off by %v", p.name, due, skew)
-	case v == isOpen && w.rightGateways && due < -governance.DateSlack-4*clockError:
+	case v == isOpen && w.rightGateways && due < -governance.DateSlack-4*clockError && !w.datesStayedBefore(p, due):
 		fail("deadline", "%s says that a deadline in %v is open, against two members with right clocks", p.name, due)
 	}
 	if ahead := p.state.Time() - w.trueTime(); w.rightGateways && ahead > entry.Time(0).Add(governance.DateSlack+clockError) {
 		fail("deadline", "at %s ledger time is %d ms ahead, against two members with right clocks", p.name, ahead)
 	}
+}
+
+// datesStayedBefore tells whether a leader's log has never reached a deadline, and the voters have not fallen back from its dates.
+// The log is then that of a sound network, in which two fast members may stop nothing.
+func (w *world) datesStayedBefore(p *process, due time.Duration) bool {
+	latest := p.state.Clocks().LatestDate(p.state.Time())
+	for r := p.tip; r != nil; r = r.parent { // in case the state has forgotten a date
+		if r.kind == entry.KindWrite {
+			header, _, err := entry.ParseHeader(r.data)
+			must(err)
+			latest = max(latest, header.Time)
+		}
+	}
+	lead := time.Duration(latest-w.trueTime()) * ms
+	return lead < due && !w.halfOfASet(func(id int) bool { return w.machines[id].skew < lead-governance.DateSlack-2*clockError })
 }
 
 // halfOfASet tells whether half of the voters of some set so far pass a test.

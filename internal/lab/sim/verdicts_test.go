@@ -428,6 +428,27 @@ func TestASignerAndAllVotersAreSlowFromTheStart(t *testing.T) {
 	})
 }
 
+// The nodes get the same messages as when n2 alone was fast and has been set, and two members are fast.
+func TestOneVoterOfABareMajorityIsSlowAfterAnOutageAndTheOtherFallsBack(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.save(1)
+		s.kill(3)
+		s.gateways, s.machine(2).skew = guests(2, gap), gap
+		s.restart(1, 2)
+		s.free = true
+		s.runFor(3 * time.Second)
+		s.expectVerdict(gap/2, 0, isUndecided)
+		s.setClocks(0)
+		s.runFor(3 * time.Second)
+		known.Bug(t, "signer-and-voters-wrong-together", func() error {
+			if s.verdictOn(gap/2, 0) == isOpen {
+				return known.Symptom("a slow signer can use a deadline that passed hours ago, against two right members")
+			}
+			return nil
+		})
+	})
+}
+
 // The leader hears n3's clock, and gets no reading from it. So the readings say other than the leader knows.
 func TestAVoterThatCannotHearHoldsUpNoClockEntry(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"they are slower": {gap, -year, gap}, "they are faster": {0, gap, 0, gap}} {

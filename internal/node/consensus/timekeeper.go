@@ -99,6 +99,7 @@ type timekeeper struct {
 	jumpedAt                     time.Duration // since when low has been far past the pace of ledger time
 	differsUntil                 time.Duration // until then, the last clock entry stands although it says other than low and high
 	hold                         bool          // the next clock entry should hold ledger time back
+	peak                         entry.Time    // no offset: the latest that low has been, which no clock entry may have caught
 	wanted                       entry.Time    // no offset: the ledger time that deadlines have called for during a hold
 	byOne, byTwo                 entry.Time    // what so many members' clocks had reached, which is costly to find for each request
 	disputedUntil                time.Duration // until then, those stand
@@ -117,7 +118,7 @@ func (t *timekeeper) compareClocks(bool) {
 		t.jumpedAt = k.now
 	}
 	t.low, t.high, t.informedUntil = low, high, k.now+2*t.timing.Ping
-	k.pace = min(k.pace, high)
+	k.pace, t.peak = min(k.pace, high), max(t.peak, k.timeOf(low))
 	t.hold = t.shouldHold()
 }
 
@@ -264,7 +265,7 @@ func (c *Core) Disputed() (disputed entry.Time) {
 // disputable returns how far the members' clocks count against slower voters, or 0. They count as far as the log's dates may have
 // come, and without bound once the voters have clearly fallen back from there. So fast members alone stop no deadline.
 func (t *timekeeper) disputable() entry.Time {
-	dated := t.log.Clocks().LatestDate(t.log.Time())
+	dated := max(t.log.Clocks().LatestDate(t.log.Time()), t.peak)
 	switch behind := between(t.clock.timeOf(t.high), dated); {
 	case !t.log.Clocks().InLog() || behind <= governance.ClockGrace:
 		return 0

@@ -30,5 +30,7 @@ The number stands in the set that [names the signers](two-orders-of-one-plan.md)
 - A new field in the order's details. The frozen versions of `apply` refuse one.
 
 **What remains.** If neither the planner nor a signer pools a copy of the other side, the order names no fork, and only the trail can show it (`fork-that-nobody-pools`). That counts as a bug, since cursors with roots could show it. A signer whose only evidence is its session's root is warned, and can accept that as a loss. Clients of 0.5.0 do not read the number.
+No small fix exists. With today's cursors the reader has the same evidence as a lagging one after an ordinary loss, which must go on. So each cursor would need the tree's root at its position.
+That takes a proof with every page of a member's feed, a new form of cursor in the SDK, the gateway and the book, and a proof from the new nodes when a reader resumes. Stored cursors would stay as they are.
 
 **Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
