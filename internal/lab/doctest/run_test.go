@@ -36,6 +36,7 @@ var runnablePages = []string{
 	"docs/history.md",
 	"docs/keys.md",
 	"docs/operations.md",
+	"docs/sealing.md",
 	"docs/trade.md",
 	"docs/tutorial.md",
 }
