@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -20,8 +19,6 @@ import (
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/daemon"
-	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -225,55 +222,6 @@ func (a *app) tieToBills(items iter.Seq[*bulk.Item]) error {
 func isUnreadItem(item *bulk.Item) bool {
 	_, unread := errors.AsType[*fs.PathError](item.Err)
 	return unread && item.Done == nil && !errors.Is(item.Err, fs.ErrNotExist)
-}
-
-func (b *bulkIssue) makeReceiptFolder() error {
-	if b.receipts == "" {
-		progress("No receipts are kept. Counterparties need them: run this again with --receipts FOLDER to get them.")
-		return nil
-	}
-	if err := makeReceiptFolder(b.receipts); err != nil {
-		return err
-	}
-	folder, err := os.Stat(b.receipts)
-	if source, _ := os.Stat(b.Path); err == nil && os.SameFile(folder, source) {
-		return wrongCall("--receipts must be another folder than the documents'")
-	}
-	return err
-}
-
-// receiptsAtOnce is how many receipts are on their way to the disk, if the process may have that many files open.
-const receiptsAtOnce = 4096
-
-// keepReceipts yields each item once its receipt is on the disk. Later bills are issued meanwhile.
-func (b *bulkIssue) keepReceipts(items iter.Seq[*bulk.Item]) iter.Seq[*bulk.Item] {
-	if b.receipts == "" {
-		return items
-	}
-	return ordered.Map(items, min(receiptsAtOnce, daemon.FileLimit()/4), func(item *bulk.Item) *bulk.Item {
-		if item.Done != nil {
-			item.Err = b.keepReceipt(item.Done)
-		}
-		return item
-	})
-}
-
-// keepReceipt leaves NUMBER.json to a later issue of the number, if this one is void.
-func (b *bulkIssue) keepReceipt(done *client.Done) error {
-	_, number, _ := strings.Cut(done.Event.Document, "/")
-	path := filepath.Join(b.receipts, receiptName(number))
-	if !done.Void {
-		return keepReceipt(path, done.Receipt)
-	}
-	r := done.Receipt()
-	err := storeReceipt(path, r)
-	if errors.Is(err, errOtherSalt) {
-		err = storeReceipt(aside(path, r.Position), r)
-	}
-	if err != nil {
-		return savedBut(done.Position, receiptNotWritten, err)
-	}
-	return nil
 }
 
 func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.Item]) error {

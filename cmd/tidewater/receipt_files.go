@@ -21,9 +21,6 @@ import (
 
 const receiptNotWritten = "its receipt could not be written"
 
-// receiptWrites lets the receipts that a command stores at the same time share their trips to the disk.
-var receiptWrites = files.NewGroup()
-
 // checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
 func checkReceiptPath(path string, inputs ...string) error {
 	if path == "" {
@@ -87,15 +84,11 @@ type receiptFile struct {
 }
 
 func (f receiptFile) store(r *receipt.Receipt) error {
-	return receiptWrites.Replace(func() (*files.Name, []byte, error) { return f.prepare(r) })
-}
-
-// prepare locks the path, and returns what it must hold from now on.
-func (f receiptFile) prepare(r *receipt.Receipt) (*files.Name, []byte, error) {
 	name, err := lockOutput(f.path, 0o600)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
+	defer name.Unlock()
 	old, err := readReplaced(f.path, "a receipt", receipt.Parse)
 	if old != nil && old.Position == r.Position && bytes.Equal(old.Entry, r.Entry) {
 		r, err = f.merge(old, r)
@@ -103,10 +96,9 @@ func (f receiptFile) prepare(r *receipt.Receipt) (*files.Name, []byte, error) {
 		err = f.displace(old, r)
 	}
 	if err != nil {
-		name.Unlock()
-		return nil, nil, err
+		return err
 	}
-	return name, r.Marshal(), nil
+	return name.Replace(r.Marshal())
 }
 
 // merge returns the one receipt that stands for two of the same entry.

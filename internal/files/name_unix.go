@@ -16,7 +16,7 @@ import (
 // Name is the lock on the name of a file that is about to be read and replaced, and may not exist yet.
 //
 // The lock is on the file's next temporary file, whose name all programs agree on. That is open for writing, so the lock also keeps
-// out the other machines that use a share. And a bulk issue makes no second file for each receipt.
+// out the other machines that use a share.
 type Name struct {
 	path    string
 	mode    os.FileMode
@@ -30,8 +30,7 @@ func LockName(path string, mode os.FileMode) (*Name, error) {
 	if err != nil {
 		return nil, err
 	}
-	sum := sha256.Sum256([]byte(strings.ToLower(filepath.Base(path)))) // The name may be as long as any can be, and its case may not count.
-	temp := filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", tempPrefix, sum))
+	temp := lockOf(path)
 	for {
 		file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 		isOthers := errors.Is(err, fs.ErrExist)
@@ -67,26 +66,24 @@ func LockName(path string, mode os.FileMode) (*Name, error) {
 	}
 }
 
+// lockOf returns the temporary file that is there for as long as a path is locked.
+func lockOf(path string) string {
+	sum := sha256.Sum256([]byte(strings.ToLower(filepath.Base(path)))) // The name may be as long as any can be, and its case may not count.
+	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", tempPrefix, sum))
+}
+
 // Replace is the package's Replace for the locked name. It ends the lock.
 func (n *Name) Replace(content []byte) error {
 	defer n.Unlock()
 	if err := fill(n.temp, content, n.mode); err != nil {
 		return err
 	}
-	if err := n.rename(); err != nil {
-		return err
-	}
-	return SyncDir(filepath.Dir(n.path))
-}
-
-// rename gives the name to the temporary file, which must have been synced, and ends the lock.
-func (n *Name) rename() error {
 	if err := os.Rename(n.temp.Name(), n.path); err != nil {
 		return err
 	}
 	n.release() // The temporary file's name may be the next holder's already, so Unlock must not remove it.
 	n.release = nil
-	return nil
+	return SyncDir(filepath.Dir(n.path))
 }
 
 // Unlock ends the lock, if Replace has not.

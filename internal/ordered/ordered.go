@@ -54,3 +54,34 @@ func Map[In, Out any](inputs iter.Seq[In], depth int, work func(In) Out) iter.Se
 		}
 	}
 }
+
+// Each calls work for every input, from so many goroutines.
+func Each[In any](inputs []In, workers int, work func(In)) {
+	var all sync.WaitGroup
+	for first := range min(workers, len(inputs)) {
+		all.Go(func() {
+			for i := first; i < len(inputs); i += workers {
+				work(inputs[i])
+			}
+		})
+	}
+	all.Wait()
+}
+
+// Chunks is slices.Chunk for a sequence.
+func Chunks[In any](inputs iter.Seq[In], size int) iter.Seq[[]In] {
+	return func(yield func([]In) bool) {
+		var chunk []In
+		for input := range inputs {
+			if chunk = append(chunk, input); len(chunk) == size {
+				if !yield(chunk) {
+					return
+				}
+				chunk = nil
+			}
+		}
+		if len(chunk) > 0 {
+			yield(chunk)
+		}
+	}
+}
