@@ -34,9 +34,9 @@ func (r *reader) readAll(origins iter.Seq[origin]) (iter.Seq[*Item], error) {
 	items, claimed := &shelf{whole: map[int]*Item{}}, claims{}
 	var seen []*sighting // by index
 	failures := 0
-	for item := range ordered.Map(origins, 4*runtime.GOMAXPROCS(0), readItem) {
-		seen, item.seen = append(seen, item.seen), nil
-		index := items.add(item)
+	for read := range ordered.Map(origins, 4*runtime.GOMAXPROCS(0), readToShelve) {
+		item, index := read.item, items.add(read.item, read.packed)
+		seen = append(seen, read.seen)
 		claimed.note(items, index, item)
 		if err := r.Progress.tell(index + 1); err != nil {
 			return nil, err
@@ -60,6 +60,20 @@ func (p Progress) tell(read int) error {
 		return nil
 	}
 	return p(read)
+}
+
+// shelved is an item that is ready for the shelf.
+type shelved struct {
+	item   *Item
+	seen   *sighting
+	packed []byte
+}
+
+func readToShelve(p origin) (s shelved) {
+	s.item = readItem(p)
+	s.seen, s.item.seen = s.item.seen, nil
+	s.packed = pack(s.item)
+	return s
 }
 
 func readItem(p origin) *Item {

@@ -15,9 +15,10 @@ type shelf struct {
 	whole  map[int]*Item // by index
 }
 
-func (s *shelf) add(item *Item) (index int) {
+// add takes an item with what pack has made of it.
+func (s *shelf) add(item *Item, packed []byte) (index int) {
 	index = len(s.packed)
-	if s.packed = append(s.packed, pack(item)); s.packed[index] == nil {
+	if s.packed = append(s.packed, packed); packed == nil {
 		s.whole[index] = item
 	}
 	return index
