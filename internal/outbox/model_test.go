@@ -39,7 +39,7 @@ func TestEveryWriteEndsOnceAndInOrderWhateverBecomesOfItsFlights(t *testing.T) {
 		for i := 0; i < 100_000 && m.Pending()+m.Flying() > 0; i++ {
 			m.step()
 		}
-		if slices.Contains(m.ended, false) || m.landed != m.launched || len(m.precedence.last)+m.fresh.flying+m.old.flying+m.pace.flying != 0 {
+		if slices.Contains(m.ended, false) || m.landed != m.launched || m.precedence.last.used+m.fresh.flying+m.old.flying+m.pace.flying != 0 {
 			t.Errorf("write %d has not ended, or something is left of those that have", slices.Index(m.ended, false))
 		}
 		if t.Failed() {

@@ -243,8 +243,8 @@ func TestWritesThatAreGivenUpInAnOutageLeaveNothingBehind(t *testing.T) {
 	for key := range 10_000 {
 		r.Abandon(r.submit(key%7), func(*Write) {})
 	}
-	if queued := len(r.fresh.queue); queued > 4 || r.Pending() != 0 || len(r.precedence.last) != 0 {
-		t.Errorf("%d batches are queued, at a cost of %d, in %d lines", queued, r.Pending(), len(r.precedence.last))
+	if queued := len(r.fresh.queue); queued > 4 || r.Pending() != 0 || r.precedence.last.used != 0 {
+		t.Errorf("%d batches are queued, at a cost of %d, in %d lines", queued, r.Pending(), r.precedence.last.used)
 	}
 }
 
@@ -311,4 +311,22 @@ func TestARecalledWriteKeepsItsTurnBesideOneThatWasRefused(t *testing.T) {
 			t.Error("the second write on a key has left by itself, while the first is under way")
 		}
 	}
+}
+
+func BenchmarkAWriteOfABacklogInBatches(b *testing.B) {
+	const batch, backlog = 64, 100_000
+	r, keys := newRig(batch), make([]int, batch)
+	for b.Loop() {
+		r.Unroute()
+		for range backlog / batch {
+			for i := range keys {
+				keys[i] = r.writes + i
+			}
+			r.submit(keys...)
+		}
+		for r.Route(r.now, false, func(*Flight) bool { return false }); r.Pending() > 0; r.now += time.Millisecond {
+			r.settle(Final, NoSetback, r.takeOff()...)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(r.writes), "ns/write")
 }

@@ -25,7 +25,7 @@ import (
 // It also ranks the batches, so that each waits only for batches of lower rank, and so none waits for itself. Those that
 // have flown rank by their first flight, and all the others after them, by their submission.
 type precedence struct {
-	last          map[uint64]*touch
+	last          ends
 	flown, unsent uint64   // ranks that have been given out
 	stirred       []*batch // held ones, ahead of which something has moved
 	visits        uint64
@@ -65,10 +65,9 @@ func (w *Write) findTouches(write *entry.Write) {
 func (o *precedence) enter(w *Write) {
 	for i := range w.touches {
 		at := &w.touches[i]
-		if at.write, at.before = w, o.last[at.subject]; at.before != nil {
+		if at.write, at.before = w, o.last.swap(at); at.before != nil {
 			at.before.after = at
 		}
-		o.last[at.subject] = at
 	}
 }
 
@@ -86,9 +85,9 @@ func (o *precedence) leave(w *Write) {
 			after.before = before
 			o.stir(after.write.batch)
 		case before != nil:
-			o.last[at.subject] = before
+			o.last.swap(before)
 		default:
-			delete(o.last, at.subject)
+			o.last.remove(at.subject)
 		}
 	}
 	w.touches = nil

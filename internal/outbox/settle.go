@@ -43,6 +43,9 @@ const (
 // If the fate of some writes is Unchecked, it returns a flight of those. The owner sends that through another node, and settles it in turn.
 func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setback) (unchecked *Flight) {
 	current := o.land(f) || f.checking
+	for _, w := range f.Writes {
+		o.precedence.last.fetch(w)
+	}
 	var again, repeats, refused []*Write
 	for i, w := range f.Writes {
 		step, ended := fates[i].Step, false
