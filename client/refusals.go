@@ -100,39 +100,6 @@ func (f *flight) refuserSays() word[*protocol.WriteReply] {
 	return word[*protocol.WriteReply]{f.link, reply}
 }
 
-// askOpinion has the nearest node of another member judge a flight of refused writes by its own committed state. It returns what has
-// been agreed if that ends them all, and otherwise nil. A node that keeps up has committed the same entries as the refuser at about the same time.
-func (f *flight) askOpinion() *protocol.WriteReply {
-	c, m, seats := f.writer.client, refusalsMatter{f.writer.client, f.Writes}, newSeats()
-	seats[0].hold(f.link.node)
-	q := question{kind: protocol.KindReview, seat: seats[1]}
-	l := c.network.choose(&q, nil)
-	if l == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
-		return nil
-	}
-	f.draft()
-	call := &protocol.Review{MinSize: c.session.MinSize(), Request: f.request.Append(nil)}
-	for _, d := range f.refusals {
-		call.MinSize = max(call.MinSize, d.position+1)
-	}
-	q.body, q.node = call, l.node.name
-	ctx, cancel := context.WithTimeout(c.life, stallGrace+2*l.roundTrip)
-	defer cancel()
-	_, body, err := c.attempt(ctx, &q, l, nil)
-	if err != nil {
-		return nil
-	}
-	opinion, err := m.read(body)
-	if err != nil {
-		return nil
-	}
-	shared, err := m.agree(ctx, f.refuserSays(), word[*protocol.WriteReply]{l, opinion})
-	if err != nil || slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Rival == nil }) {
-		return nil
-	}
-	return shared
-}
-
 // askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
 func (f *flight) askAgain() *protocol.WriteReply {
 	c := f.writer.client
@@ -191,7 +158,7 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
 	alone := isAlone()
 	if !alone {
-		shared = second.askOpinion()
+		shared = second.askOpinions()
 	}
 	sentAgain := !alone && shared == nil
 	if sentAgain {

@@ -8,7 +8,8 @@ On separate machines, the slowest answer of most seconds took two round trips. A
 ## What we chose
 
 The new call Review has the second node judge the writes by its own committed state. A neighbour commits at about the same moment as the entry node, so that takes about a millisecond.
-If the node does not confirm every refusal within 100 ms and two round trips, or runs 0.5.0, the client sends the writes through a second node as before.
+If that node has not answered within 100 ms and two round trips, it is most likely catching up, and the leader is asked in the same way.
+If no node confirms every refusal, as with nodes of 0.5.0, the client sends the writes through a second node as before.
 
 With six voters in three regions at 25,000 writes/s, the slowest answer in a quarter of a second was typically:
 

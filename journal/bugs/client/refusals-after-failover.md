@@ -4,7 +4,7 @@
 
 **Cause.** The client confirms a refusal by sending the write through a second node, which costs another commit.
 
-**No fix has been tried.** The second node could judge the write by its own committed state, which needs a new call.
+**That cause is fixed.** The second node now [judges the write by its own committed state](../../decisions/second-opinion.md). The case stays open, since its saved writes are late too on the cores that we have.
 
 **Arithmetic.** At a round trip of 180 ms, `internal/budget` allows 650 ms to notice the fault, 700 to replace the leader and 370 to commit, which makes 1,720 ms.
 The second commit brings that to 2,090 ms, or 2,270 if the second node is far. An answer from its own state would make 1,720 to 1,900 ms, but only from a node that has caught up, and here three of seven are 5 s behind.
