@@ -37,9 +37,11 @@ func (w *network) waitsInCrowd(n *node) bool {
 	return n.crowded() && n.silent <= longestCrowdWait && (n.silent <= longestBusyWait || !n.turnsAway())
 }
 
-// turnsAway tells whether n is the entry node, and has said "busy" to a new write since it last answered one.
+// turnsAway tells whether n is the entry node of a client with few writes, and has said "busy" to a new one since it last
+// answered any. A client with many is a part of the crowd, and would only take it along.
 func (n *node) turnsAway() bool {
-	return n.client.writer.turnedAwayBy.Load() == n && n.client.network.entry.Load() == n
+	w := &n.client.writer
+	return w.turnedAwayBy.Load() == n && w.light.Load() && n.client.network.entry.Load() == n
 }
 
 // mostDials returns how many links to a distant node may be opening at once.

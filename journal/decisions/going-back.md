@@ -15,7 +15,7 @@ The leader's feeding did not hold up commit. While it sent 200,000 entries in ab
 ## What we chose
 
 A node that fails while another serves the client is *away*. It is neither the entry node nor a choice for reads until it has confirmed a linearizable read as soon as the entry node does. Such a read needs just what a write needs: a way to the leader, and all that has been committed.
-After an outage of the whole ledger no node is away, since none is ahead of another.
+After an outage of the whole ledger no node is away, since none is ahead of another. Nor is any while the client has a write that is 2 s old.
 
 | worst wait of the returning region's writes, ms | just before the return | during it |
 |---|---|---|
@@ -26,6 +26,19 @@ After an outage of the whole ledger no node is away, since none is ahead of anot
 
 These are single runs, and the second pair has [quicker refusals](second-opinion.md) too. With exact time on fake nodes, `TestANodeThatComesBackCostsItsClientNoTime` allows no write to be 5 ms later than before.
 
+On separate machines, with twelve voters at 25,000 writes/s, we then restarted the far region once and healed a cut around the leader's region once.
+The returning region's worst wait was 457 ms after the restart, against 447 before it, and 402 ms after the heal, against 392. The other regions' rose by up to 80 ms.
+
+## What went wrong at first
+
+Our first version did worse in the scenario `narrow`, where the pipes are far too narrow for 10 s. New writes waited up to 9.5 and 2.6 s after they had widened, against 5.0 and 1.5 s. The trace showed three causes.
+
+- Clients that had fled across the full pipe stayed there for seconds, since their near nodes trailed and so failed every probe. A backlog now ends the test.
+- Every client left a node that said "busy", and took the crowd along. Now only a client with a few writes does.
+- Clients left the leader by chance, about 20 times a run, since probes differ widely while the ledger is slow. The leader's must now take twice as long as another's, and 300 ms more.
+
+Those runs were on three crowded cores, and their worst waits vary from 1.5 to 9 s with no change of code. So the counts of moves told more than the waits did.
+
 ## The other options
 
 - **The node names no leader until it has caught up.** That would help old clients too. But after an outage every far node trails, and must still take writes, since the way past it is no better. The node cannot tell the two cases apart, and the client can.
@@ -35,6 +48,6 @@ These are single runs, and the second pair has [quicker refusals](second-opinion
 ## The same evidence for leaving
 
 A client never left the leader for a stall, since the others would only forward to it. That missed a slow path between the client and the leader, and a delay that grew gradually left writes late for good.
-The leader is now probed like any node. A node that answers late is left only if it confirms a read at least 100 ms after another does, so a ledger that is slow everywhere moves no client.
+The leader is now probed like any node. A node that answers late is left only if it confirms a read well after another does, so a ledger that is slow everywhere moves no client.
 
 We kept the race of neighbours. It is the only rule that sees a node which stops for 250 ms of each second, and its test shows that loss.

@@ -18,7 +18,7 @@ In the third row it also confirms reads at once, which `investigate` takes for a
 The first two rows fit what the long run's clients were told, but that run was not repeated with a trace. Its waits beside deaf or wiped nodes have no known cause.
 
 **Fix.** A node that has turned a new write away counts as silent until it answers one, through the pauses too. A full path excuses that for 0.9 s, where it excuses a node that holds the writes for 4 s.
-To count the silence alone would have left 4.5 s.
+To count the silence alone would have left 4.5 s. The rule holds only for a client with about twenty writes or fewer, since [a crowd that leaves](../../decisions/going-back.md#what-went-wrong-at-first) fills the path further.
 
 **What remains.** In the last two rows the node saves some writes, so the client stays. To leave then risks [keeping a full path full](../links/full-link.md#causes-that-are-fixed). Those waits belong to `full-link`.
 
