@@ -11,7 +11,7 @@ Only the last 12 KB of the output could be read. They named seven tests, and sho
 - We stopped and continued each process of a test at random, for two thirds of the time and up to 0.7 s at once. That is like stolen time, and costs no processor.
 - We gave timed jobs a third or less of their cores.
 
-[Five tests assumed speed](../bugs/lab/tests-that-assumed-speed.md). No run showed a loss or a wrong answer. The rest is one weakness of the product, which is still there.
+[Five tests assumed speed](../bugs/lab/tests-that-assumed-speed.md). No run showed a loss or a wrong answer. The rest was one weakness of the product.
 
 ## Starved links feed their own starvation
 
@@ -25,7 +25,22 @@ A starved node answers pings late. From 10 ms on, its links pass for long ones, 
 | `slow-links` | 1 or 2 | a vote took 108 s on two, and on one the network never settled |
 | `slow-links` | 4 | passed, with a worst wait of 2.8 s |
 
-The known issues `slow-links` and `detours-on-one-core` are of this kind. A fix would leave a node's own delay out of a link's round trip, or slow the dials of a node that is behind. We tried neither.
+The known issues `slow-links` and `detours-on-one-core` are of this kind.
+
+**The fix.** A node measures how late its own timer wakes it. A round trip that four such waits could explain shows no length, and a link turns long only after eight clear ones in a row.
+A distance that the kernel has measured counts at once, as before. We ran idle networks on one core for 40 s, once each, and counted all their nodes' descriptors at the end.
+
+| voters | before | a margin on the least round trip | the fix |
+|---|---|---|---|
+| 21 | 13,559 | | 1,390 |
+| 25 | 13,936 | 6,812, and rising | 1,753 |
+
+The margin leaked, since old samples outlived it, and one calm moment at either end made a link long for good.
+
+**What it does not cure.** One core still cannot carry so many voters: they had two to five leaders with or without it. Behind the fault suite's proxy on the same core, 17 voters elected nobody with the margin, and that was not run again.
+The proxy's delay is part of the path, as far as a node can tell. The cases in the table above have not been run again either.
+
+**Cost.** Behind a proxy, a long link of a starved node stays one connection for longer. `TestAStarvedProcessTakesNoLinkForLong` has the rule.
 
 ## What we chose
 

@@ -27,6 +27,10 @@ type distance struct {
 	theirs, cameAt time.Duration
 	traffic        uint64 // when the last ping came
 	samples        []time.Duration
+	// On a starved machine every link would pass for long, and the handshakes of their strands would starve it more. So a sample
+	// shows no length if ownDelay, which is this process's wait for a processor, could explain it.
+	ownDelay time.Duration
+	lacking  int // how many clearly long samples in a row it takes to make up for the last such
 }
 
 func (d *distance) appendPing(b []byte, now time.Duration) []byte {
@@ -51,6 +55,9 @@ func (d *distance) takePing(ping []byte, now time.Duration, traffic uint64) erro
 		return nil
 	}
 	sample := max(time.Microsecond, min(now-field(1)-field(2), time.Minute))
+	if d.lacking = max(0, d.lacking-1); longTrip <= sample && sample < longTrip+d.ownDelay {
+		d.lacking = firstSamples
+	}
 	if calm || len(d.samples) < firstSamples || sample < slices.Min(d.samples) {
 		d.samples = append(d.samples[max(0, len(d.samples)+1-keptSamples):], sample)
 	}
@@ -63,7 +70,17 @@ func (d *distance) known() bool {
 	return len(d.samples) >= firstSamples
 }
 
-func (d *distance) long() bool { return d.known() && d.roundTrip() >= longTrip }
+func (d *distance) allowFor(ownDelay time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ownDelay = ownDelay
+}
+
+func (d *distance) long() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.samples) >= firstSamples && slices.Min(d.samples) >= longTrip && d.lacking == 0
+}
 
 // roundTrip returns zero before the first answer.
 func (d *distance) roundTrip() time.Duration {

@@ -30,7 +30,9 @@ const (
 	// So is one with a lane that is stuck, and has made no progress for this many. By then another has long been dialled beside it.
 	stalledTicks = 20
 	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
-	pingTicks    = 4
+	pingTicks = 4
+	// A ping and its answer each wait for a processor at both ends.
+	wakeUps      = 4
 	crossingTime = time.Second
 	laneBytes    = 1 << 20
 	maxFrameSize = 16 << 20
@@ -68,6 +70,7 @@ type remote struct {
 
 // Mesh is safe for concurrent use.
 type Mesh struct {
+	lateness time.Duration // the most by which Run has lately woken late, fading; only Run uses it
 	Config
 	handler   Handler
 	instance  string
@@ -193,7 +196,8 @@ func (m *Mesh) awaitLoss(ctx context.Context, ticks <-chan time.Time) bool {
 	select {
 	case <-m.lost:
 		return true
-	case <-ticks:
+	case due := <-ticks:
+		m.lateness = max(time.Since(due), m.lateness*7/8)
 	case <-ctx.Done():
 	}
 	return false
@@ -216,6 +220,11 @@ func (m *Mesh) watchLinks(ping bool) {
 			l.admittedBy = directory
 			l.yield(!votes(directory, l.report.Node))
 			l.weighDoubt()
+			if l.far.Load() {
+				l.distance.allowFor(0)
+			} else {
+				l.distance.allowFor(wakeUps * m.lateness)
+			}
 			if l == carrier && l.full() {
 				r.fullTicks++
 			}
