@@ -47,6 +47,22 @@ The slack is small between regions. Noticing takes 0.5 s, the trial 0.54 s, and 
 - The complaints had to last 500 ms. That was too slow for a step of 320 ms, which the deleted rule had served.
 - A leader whose messages waited 250 ms in its own queue was ousted. It now says that it is short of time.
 
+## On real processes
+
+The fault `creep` struck the leader, or it and one more voter, twelve times in each run. The runs had 300 writes a second through proxies, on three cores of a busy machine.
+
+| voters | code | writes past 2 s | worst, s |
+|---|---|---|---|
+| 5, near | as above | 0 | 0.76 |
+| 6, in regions 80 ms apart; the two runs shared the cores | as above | 874 | 4.53 |
+| the same, alone | with the two changes below | 2 | 3.16 |
+
+With two of six voters slow, the complaint of each other voter is needed. In the second run one trial passed and ousted nobody, and another was dropped or failed. The logs do not say why, and we infer a moment's noise.
+No second trial was allowed past the onset. So a voter whose last ballast arrived in time may now try again, and its other links count as slower only by over a quarter of the leader's delay.
+`TestATrialThatHasPassedInVainIsMadeAgain` fails without the first change.
+
+The two late writes of the third run were not traced, and belong to `slow-links` until they are. No trial was made, and other writes went on, so probably a quorum was still quick, and their client stayed with a node whose own link to the leader was slow.
+
 **Cost.** An idle follower sends ten more pings a second. A leader behind slow links loses the lead by an election, and not by a handover.
 
 ## Tests that had to change

@@ -134,3 +134,21 @@ func TestARelayThatIsSlowerThanItsNeighboursIsReplaced(t *testing.T) {
 		s.expect(s.now-began < 150*ms, "a write took %v", s.now-began)
 	})
 }
+
+// Half of the voters are needed, and one of them is short of time just as the first trial passes.
+func TestATrialThatHasPassedInVainIsMadeAgain(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		place(s, []int{0, 1, 2, 3}, func(int, int) time.Duration { return 20 * ms })
+		s.free = true
+		s.runFor(3 * time.Second)
+		s.heavyLoad(time.Second)
+		s.block(sentBy(1), func(l letter) bool { l.Trial = 0; return false }) // its own requests come too late
+		var first *filter
+		first = s.tamper(func(letter) { first.lifted = true; s.pause(s.machine(4), 120*ms) }, kind(consensus.KindBallast))
+		for to := 1; to < 4; to++ {
+			s.bend(0, to, func(since time.Duration) time.Duration { return min(since/2, time.Second) })
+		}
+		s.heavyLoad(3 * time.Second)
+		s.expect(first.lifted && s.leader() > 1, "n%d leads", s.leader())
+	})
+}

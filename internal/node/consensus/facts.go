@@ -90,7 +90,7 @@ func (c *Core) sight() *placement.Sight {
 		NextAnswer: c.timing.doubtAfter() + c.lateTrip(), AnswersLate: c.leaderAnswersLate(),
 		Overdue: f.watch.overdue, QuorumLate: c.findsLeaderLate() && quorum(roster, c.complains),
 
-		Tried: t.beganAt > 0, TrialAge: c.clock.reading.Elapsed - t.beganAt, Decided: t.decisive && c.clock.now < t.passedUntil,
+		Tried: t.beganAt > 0, Carried: t.carried, TrialAge: c.clock.reading.Elapsed - t.beganAt, Decided: t.decisive && c.clock.now < t.passedUntil,
 	}
 	for name := range voters(roster) {
 		if c.saysLate(name) && !c.peers.answersLate(name) {

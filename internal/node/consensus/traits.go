@@ -106,11 +106,13 @@ func (c *Core) idle() bool {
 }
 
 // farther tells whether every quorum without the leader needs a link whose last ping took clearly longer than its round trip.
-// That is the least of several samples, so it takes seconds to show a longer route.
+// That is the least of several samples, so it takes seconds to show a longer route. A small part of the leader's delay is noise.
 func (c *Core) farther() bool {
+	leader := c.peers.link(c.following.leader)
+	noise := max(c.timing.Heartbeat, (leader.latestTrip-leader.roundTrip)/4)
 	return !quorum(c.log.Roster(), func(name string) bool {
 		l := c.peers.links[name]
-		return name != c.following.leader && (l == nil || !c.peers.hasAnswered(l) || l.latestTrip <= l.roundTrip+c.timing.Heartbeat)
+		return name != c.following.leader && (l == nil || !c.peers.hasAnswered(l) || l.latestTrip <= l.roundTrip+noise)
 	})
 }
 

@@ -22,6 +22,7 @@ type trial struct {
 	ballast       []byte        // nil once it is over
 	sent, weighed map[string]int
 	passedUntil   time.Duration
+	carried       bool // its ballast has arrived in time
 	decisive      bool
 }
 
@@ -101,7 +102,7 @@ func (c *Core) onWeighed(from string, m *Message) {
 	case c.clock.reading.Elapsed-t.beganAt > c.timing.failAfter():
 		t.ballast = nil
 	case quorum(c.log.Roster(), func(name string) bool { return name == c.name || t.weighed[name] >= trialPieces }):
-		if t.ballast = nil; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
+		if t.ballast, t.carried = nil, true; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
 			return
 		}
 		t.passedUntil = c.clock.now + c.timing.failAfter()
