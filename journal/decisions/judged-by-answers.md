@@ -33,7 +33,9 @@ All are from the simulator.
 | a bad line, with 70% lost on the way out in one seed of six; the complaint lasts only 300 ms | 150 | 3 | 1.68 | 2.17 |
 | it lasts while commits are overdue; half of these seeds are of that worst kind | 120 | 2 | 1.84 | 2.10 |
 | and an overdue commit serves to oust, with no late ping at that moment | 120 | 0 | 1.73 | 1.98 |
-| shapes, the final code, on new seeds | 600 | 0 | 1.06 | 1.82 |
+| shapes, on new seeds | 600 | 0 | 1.06 | 1.82 |
+| the final code, on further seeds | 400 | 0 | 1.20 | 1.95 |
+| the same on the production links | 80 | 0 | 1.27 | 1.52 |
 
 On real processes, the find's own script then had a worst wait of 0.4 s.
 
