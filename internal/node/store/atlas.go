@@ -6,19 +6,18 @@ import (
 )
 
 // atlas says, with one search, which tables of a version may hold a key. A search in each of twenty runs would cost
-// as much as their filters do.
+// as much as their filters do. A version has one for its live runs, which each flush changes, and one for its archive.
 type atlas struct {
-	starts  [][]byte // of the regions, ascending from the empty key
-	regions []region
+	runs    []*run
+	starts  [][]byte   // of the regions, ascending from the empty key
+	regions [][]*table // a region is keys for which the same tables must be asked, the newest first
 }
 
-// region is keys for which the same tables must be asked.
-type region struct {
-	tables []*table // newest first
-	live   int      // how many come before the archive
-}
-
-func newAtlas(runs []*run) atlas {
+// newAtlas returns the earlier atlas if that has the same runs. It may be nil.
+func newAtlas(runs []*run, earlier *atlas) *atlas {
+	if earlier != nil && slices.Equal(earlier.runs, runs) {
+		return earlier
+	}
 	starts := [][]byte{nil}
 	for _, r := range runs {
 		for _, t := range r.tables {
@@ -30,7 +29,7 @@ func newAtlas(runs []*run) atlas {
 	}
 	slices.SortFunc(starts, bytes.Compare)
 	starts = slices.CompactFunc(starts, bytes.Equal)
-	a := atlas{starts: starts, regions: make([]region, len(starts))}
+	a := &atlas{runs: runs, starts: starts, regions: make([][]*table, len(starts))}
 	keys, tables := slices.Concat(starts...), make([]*table, 0, len(starts)*len(runs))
 	next := make([]int, len(runs)) // of each run: its first table that begins after the region does
 	for i, start := range starts {
@@ -42,16 +41,14 @@ func newAtlas(runs []*run) atlas {
 			if next[j] == 0 || bytes.Compare(start, r.from) < 0 || bytes.Compare(start, r.tables[next[j]-1].last) > 0 {
 				continue
 			}
-			if tables = append(tables, r.tables[next[j]-1]); r.tier <= baseTier {
-				a.regions[i].live = len(tables)
-			}
+			tables = append(tables, r.tables[next[j]-1])
 		}
-		a.regions[i].tables, tables = tables, tables[len(tables):]
+		a.regions[i], tables = tables, tables[len(tables):]
 	}
 	return a
 }
 
-func (a *atlas) regionOf(key []byte) region {
+func (a *atlas) tablesOf(key []byte) []*table {
 	i, found := slices.BinarySearchFunc(a.starts, key, bytes.Compare)
 	if !found {
 		i--

@@ -176,7 +176,7 @@ func (b *Builder) Finish(at Progress) error {
 	if filterBytes > b.FilterBytes {
 		runs[1].tier = bottomTier
 	}
-	return b.writeManifest(manifestName, at, slices.DeleteFunc(runs, func(r runInfo) bool { return len(r.tables) == 0 }))
+	return b.writeManifest(manifestName, at, encodeRuns(slices.DeleteFunc(runs, func(r runInfo) bool { return len(r.tables) == 0 })))
 }
 
 // Close unlocks the folder, and removes nothing. It must be called, also after Finish.
@@ -236,7 +236,7 @@ func (p *Part) Commit(note []byte) error {
 	}
 	b := p.builder
 	m := manifest{at: Progress{Record: bytes.Clone(note)}, runs: []runInfo{{tables: p.live.tables}, {tables: p.final.tables}}}
-	if p.err = b.writeManifest(numberedName(partPrefix, uint64(p.number)), m.at, m.runs); p.err != nil {
+	if p.err = b.writeManifest(numberedName(partPrefix, uint64(p.number)), m.at, encodeRuns(m.runs)); p.err != nil {
 		return p.err
 	}
 	p.live, p.final, p.err = writer{}, writer{}, ErrClosed

@@ -89,7 +89,7 @@ func checkTidy(t *testing.T, s *Store, rows model) {
 	}
 	settle(t, s)
 	rows.compare(t, s)
-	if files, used := disktest.Files(t, s.FS, s.Dir), len(manifest{runs: describe(s.current.runs)}.tables()); len(files) != used+2 {
+	if files, used := disktest.Files(t, s.FS, s.Dir), tablesIn(s.current); len(files) != used+2 {
 		t.Fatalf("the store uses %d tables, and its folder holds %q", used, files)
 	}
 }

@@ -13,16 +13,16 @@ import (
 // These parsers see only bytes that have passed a checksum, so the fuzzers go in behind it.
 
 func FuzzManifest(f *testing.F) {
-	sealed := (&manifest{secret{1, 2}, progressAt(3), []runInfo{{runState{2, true, []byte("k")}, []tableInfo{
+	sealed := encodeManifest(secret{1, 2}, progressAt(3), encodeRuns([]runInfo{{runState{2, true, []byte("k")}, []tableInfo{
 		{id: 9, pages: 1, separatorBytes: 20, hasIndex: true, first: []byte("a"), last: []byte("b")},
-	}}}}).encode()
+	}}}))
 	f.Add(sealed[1 : len(sealed)-disk.ChecksumBytes])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m, err := decodeManifest(b)
 		if err != nil {
 			return
 		}
-		sealed := m.encode()
+		sealed := encodeManifest(m.secret, m.at, encodeRuns(m.runs))
 		if again, err := decodeManifest(sealed[1 : len(sealed)-disk.ChecksumBytes]); err != nil || !reflect.DeepEqual(m, again) {
 			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}

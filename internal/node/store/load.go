@@ -13,19 +13,11 @@ const lookupsAtOnce = 256
 
 // lookup is a key that is not yet answered.
 type lookup struct {
-	index int
-	hash  uint64
-	region
-	asked int    // of the region's tables
-	table *table // to be read
-}
-
-// nextTables returns those whose filters are asked together. Most rows that exist are live, so the archive waits.
-func (k *lookup) nextTables() []*table {
-	if k.asked < k.live {
-		return k.tables[k.asked:k.live]
-	}
-	return k.tables[k.asked:]
+	index     int
+	hash      uint64
+	tables    []*table // whose filters are asked next, and together
+	inArchive bool     // Most rows that exist are live, so the archive waits.
+	table     *table   // to be read
 }
 
 // answer is a row that a memtable has, or nil for one that it has deleted.
@@ -142,7 +134,7 @@ func (l *loader) askRuns(lookups []lookup) error {
 	l.seeking = append(l.seeking[:0], lookups...)
 	for i := range l.seeking {
 		k := &l.seeking[i]
-		k.hash, k.region = s.secret.hash(l.keys[k.index]), l.version.atlas.regionOf(l.keys[k.index])
+		k.hash, k.tables = s.secret.hash(l.keys[k.index]), l.version.live.tablesOf(l.keys[k.index])
 	}
 	for len(l.seeking) > 0 {
 		for l.reading = l.reading[:0]; len(l.seeking) > 0; {
@@ -165,18 +157,19 @@ func (l *loader) probe() {
 	admitted := l.admitted[:0]
 	for i := range l.seeking {
 		k := &l.seeking[i]
-		for _, t := range k.nextTables() {
+		for _, t := range k.tables {
 			admitted = append(admitted, t.filter.admits(k.hash))
 		}
 	}
 	l.admitted = admitted
 	left := l.seeking[:0]
 	for _, k := range l.seeking {
-		count := len(k.nextTables())
+		count := len(k.tables)
 		if i := slices.Index(admitted[:count], true); i >= 0 {
-			k.table, k.asked = k.tables[k.asked+i], k.asked+i+1
+			k.table, k.tables = k.tables[i], k.tables[i+1:]
 			l.reading = append(l.reading, k)
-		} else if k.asked += count; k.asked < len(k.tables) {
+		} else if !k.inArchive {
+			k.tables, k.inArchive = l.version.archive.tablesOf(l.keys[k.index]), true
 			left = append(left, k)
 		} else {
 			l.found(k.index, nil)
@@ -191,7 +184,7 @@ func (l *loader) touchFilters() {
 	slots := l.slots[:0]
 	for i := range l.seeking {
 		k := &l.seeking[i]
-		for _, t := range k.nextTables() {
+		for _, t := range k.tables {
 			slots = t.filter.appendSlots(slots, k.hash)
 		}
 	}

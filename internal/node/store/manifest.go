@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
@@ -53,19 +54,28 @@ func appendFlag(b []byte, flag bool) []byte {
 	return append(b, 0)
 }
 
-func (m *manifest) encode() []byte {
-	b := entry.AppendUint(entry.AppendUint([]byte{manifestFormat}, m.secret[0]), m.secret[1])
-	b = entry.AppendUint(entry.AppendBytes(entry.AppendUint(b, m.at.Size), m.at.Record), uint64(len(m.runs)))
-	for _, r := range m.runs {
-		b = entry.AppendUint(entry.AppendBytes(appendFlag(append(b, byte(r.tier)), r.growing), r.from), uint64(len(r.tables)))
-		for _, t := range r.tables {
-			for _, n := range [...]uint64{t.id, uint64(t.pages), uint64(t.separatorBytes), uint64(t.filterBytes)} {
-				b = binary.AppendUvarint(b, n)
-			}
-			b = entry.AppendBytes(entry.AppendBytes(appendFlag(b, t.hasIndex), t.first), t.last)
+func (r *runInfo) encode() []byte {
+	b := entry.AppendUint(entry.AppendBytes(appendFlag([]byte{byte(r.tier)}, r.growing), r.from), uint64(len(r.tables)))
+	for _, t := range r.tables {
+		for _, n := range [...]uint64{t.id, uint64(t.pages), uint64(t.separatorBytes), uint64(t.filterBytes)} {
+			b = binary.AppendUvarint(b, n)
 		}
+		b = entry.AppendBytes(entry.AppendBytes(appendFlag(b, t.hasIndex), t.first), t.last)
 	}
-	return disk.Seal(b, 0, 0)
+	return b
+}
+
+func encodeRuns(runs []runInfo) (encoded [][]byte) {
+	for _, r := range runs {
+		encoded = append(encoded, r.encode())
+	}
+	return encoded
+}
+
+func encodeManifest(secret secret, at Progress, runs [][]byte) []byte {
+	head := entry.AppendUint(entry.AppendUint([]byte{manifestFormat}, secret[0]), secret[1])
+	head = entry.AppendUint(entry.AppendBytes(entry.AppendUint(head, at.Size), at.Record), uint64(len(runs)))
+	return disk.Seal(slices.Concat(append([][]byte{head}, runs...)...), 0, 0)
 }
 
 // decodeManifest reads what follows the format's number.
@@ -122,11 +132,11 @@ func (f *folder) parseManifest(name string, sealed []byte) (manifest, error) {
 }
 
 // writeManifest makes the names of new tables durable, and then the manifest that lists them.
-func (f *folder) writeManifest(name string, at Progress, runs []runInfo) error {
+func (f *folder) writeManifest(name string, at Progress, runs [][]byte) error {
 	if err := f.sync(); err != nil {
 		return err
 	}
-	b := (&manifest{f.secret, at, runs}).encode()
+	b := encodeManifest(f.secret, at, runs)
 	f.written.Add(uint64(len(b)))
 	return disk.ReplaceFile(f.FS, f.path(name), b)
 }

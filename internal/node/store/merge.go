@@ -107,7 +107,7 @@ func (m *merge) step() (edit, error) {
 	e := edit{replaced: map[*run]*run{}}
 	for _, r := range m.inputs {
 		if e.replaced[r] = nil; m.next != nil {
-			e.replaced[r] = &run{runState{tier: r.tier, from: m.next}, slices.Clone(r.tables[r.search(m.next):])}
+			e.replaced[r] = newRun(runState{tier: r.tier, from: m.next}, slices.Clone(r.tables[r.search(m.next):]))
 		}
 	}
 	if m.grow(&e, m.into, kept); m.into == baseTier {
@@ -120,9 +120,9 @@ func (m *merge) step() (edit, error) {
 func (m *merge) grow(e *edit, tier int, tables []*table) {
 	state := runState{tier: tier, growing: m.next != nil}
 	if i := slices.IndexFunc(m.runs, func(r *run) bool { return r.tier == tier && r.growing }); i >= 0 {
-		e.replaced[m.runs[i]] = &run{state, slices.Concat(m.runs[i].tables, tables)}
+		e.replaced[m.runs[i]] = newRun(state, slices.Concat(m.runs[i].tables, tables))
 	} else if len(tables) > 0 {
-		e.added = append(e.added, &run{state, tables})
+		e.added = append(e.added, newRun(state, tables))
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *Store) openVersion(m manifest, open map[uint64]*table, filtered bool) (
 	openers.SetLimit(tablesAtOnce)
 	runs := make([]*run, len(m.runs))
 	for i, info := range m.runs {
-		runs[i] = &run{info.runState, make([]*table, len(info.tables))}
+		runs[i] = newRun(info.runState, make([]*table, len(info.tables)))
 		for j, t := range info.tables {
 			if runs[i].tables[j] = open[t.id]; open[t.id] == nil {
 				openers.Go(func() (err error) {
@@ -114,5 +114,5 @@ func (s *Store) openVersion(m manifest, open map[uint64]*table, filtered bool) (
 	if err != nil {
 		return nil, err
 	}
-	return s.newVersion(m.at, runs), nil
+	return s.newVersion(m.at, runs, nil), nil
 }

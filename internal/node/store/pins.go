@@ -25,7 +25,7 @@ func (s *Store) Pin() error {
 		v.release()
 		return nil
 	}
-	if err := s.writeManifest(numberedName(pinPrefix, v.at.Size), v.at, describe(v.runs)); err != nil {
+	if err := s.writeManifest(numberedName(pinPrefix, v.at.Size), v.at, v.encodedRuns()); err != nil {
 		v.release()
 		return s.fail(fmt.Errorf("pinning the rows in %s: %w", s.Dir, err))
 	}

@@ -153,10 +153,10 @@ func (s *Store) commit(e edit) error {
 	if e.flushed != nil {
 		at = e.flushed.at
 	}
-	v := s.newVersion(at, runs)
+	v := s.newVersion(at, runs, old.archive)
 	err := s.err()
 	if err == nil {
-		err = s.writeManifest(manifestName, at, describe(runs))
+		err = s.writeManifest(manifestName, at, v.encodedRuns())
 	}
 	if err != nil {
 		err = s.fail(err) // first, since the manifest may have reached the disk

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 )
 
@@ -20,6 +21,36 @@ const (
 type run struct {
 	runState
 	tables []*table
+	users  atomic.Int32 // the versions that list it
+
+	// These are set when the first version lists it, so that a flush need not look at every table.
+	diskBytes, memoryBytes, filterBytes uint64
+	encoded                             []byte // as in a manifest
+}
+
+func newRun(state runState, tables []*table) *run { return &run{runState: state, tables: tables} }
+
+// hold adds a user. A run that has lost its last one gets no other.
+func (r *run) hold() {
+	if r.users.Add(1) > 1 {
+		return
+	}
+	info := runInfo{r.runState, make([]tableInfo, len(r.tables))}
+	for i, t := range r.tables {
+		t.users.Add(1)
+		info.tables[i] = t.tableInfo
+		r.diskBytes, r.memoryBytes = r.diskBytes+uint64(t.fileBytes()), r.memoryBytes+uint64(len(t.summary))
+		r.filterBytes += uint64(t.filterBytes)
+	}
+	r.encoded = info.encode()
+}
+
+func (r *run) release(remover *remover) {
+	if r.users.Add(-1) == 0 {
+		for _, t := range r.tables {
+			t.release(remover)
+		}
+	}
 }
 
 func (r *run) isBeingMerged() bool { return len(r.from) > 0 }
@@ -53,25 +84,27 @@ type version struct {
 	store *Store
 	at    Progress
 	runs  []*run // newest first
-	atlas atlas
 	users atomic.Int32
 
+	live, archive                       *atlas
 	diskBytes, memoryBytes, filterBytes uint64
 }
 
-// newVersion returns a version with one user.
-func (s *Store) newVersion(at Progress, runs []*run) *version {
-	v := &version{store: s, at: at, runs: runs, atlas: newAtlas(runs)}
+// newVersion returns a version with one user. earlier is the archive's atlas of another version, or nil.
+func (s *Store) newVersion(at Progress, runs []*run, earlier *atlas) *version {
+	v, live := &version{store: s, at: at, runs: runs}, 0
 	v.users.Store(1)
 	for _, r := range runs {
-		for _, t := range r.tables {
-			t.users.Add(1)
-			v.diskBytes, v.memoryBytes = v.diskBytes+uint64(t.fileBytes()), v.memoryBytes+uint64(len(t.summary))
-			if r.tier >= baseTier && r.tier != bottomTier { // Young runs come and go, and the bottom is for good.
-				v.filterBytes += uint64(t.filterBytes)
-			}
+		r.hold()
+		v.diskBytes, v.memoryBytes = v.diskBytes+r.diskBytes, v.memoryBytes+r.memoryBytes
+		if r.tier >= baseTier && r.tier != bottomTier { // Young runs come and go, and the bottom is for good.
+			v.filterBytes += r.filterBytes
+		}
+		if r.tier <= baseTier {
+			live++
 		}
 	}
+	v.live, v.archive = newAtlas(runs[:live], nil), newAtlas(slices.Clone(runs[live:]), earlier)
 	return v
 }
 
@@ -86,9 +119,7 @@ func (v *version) release() {
 		return
 	}
 	for _, r := range v.runs {
-		for _, t := range r.tables {
-			t.release(&v.store.remover)
-		}
+		r.release(&v.store.remover)
 	}
 }
 
@@ -105,13 +136,11 @@ func (v *version) settled(tier int) (runs []*run) {
 	return runs
 }
 
-func describe(runs []*run) []runInfo {
-	infos := make([]runInfo, len(runs))
-	for i, r := range runs {
-		infos[i] = runInfo{r.runState, make([]tableInfo, len(r.tables))}
-		for j, t := range r.tables {
-			infos[i].tables[j] = t.tableInfo
-		}
+// encodedRuns returns the runs as a manifest has them.
+func (v *version) encodedRuns() [][]byte {
+	runs := make([][]byte, len(v.runs))
+	for i, r := range v.runs {
+		runs[i] = r.encoded
 	}
-	return infos
+	return runs
 }

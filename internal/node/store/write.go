@@ -172,7 +172,7 @@ func (e *edit) skipFirstTier(first []*run) {
 	}
 	e.replaced = map[*run]*run{}
 	for _, r := range first {
-		e.replaced[r] = &run{runState{tier: 1}, r.tables}
+		e.replaced[r] = newRun(runState{tier: 1}, r.tables)
 	}
 	e.added[0].tier = 1
 }
