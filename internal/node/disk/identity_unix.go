@@ -25,3 +25,11 @@ func Deleted(file vfs.File) bool {
 	stat, known := info.Sys().(*syscall.Stat_t)
 	return known && stat.Nlink == 0
 }
+
+// Owner returns the user and the group of a file, or zeros if its file system has none.
+func Owner(info os.FileInfo) (user, group uint64) {
+	if stat, known := info.Sys().(*syscall.Stat_t); known {
+		return uint64(stat.Uid), uint64(stat.Gid)
+	}
+	return 0, 0
+}

@@ -25,6 +25,7 @@ type file struct {
 	durable atomic.Bool // this process has synced it
 	foreign atomic.Bool // it holds entries of another history
 	paged   atomic.Bool // this process has seen to it that the hashes of its pages are stored apart
+	noted   atomic.Bool // and to its fingerprint
 
 	examining sync.Mutex // held while it is admitted
 	modified  time.Time  // under archive.naming; a change only makes the archive read it again

@@ -92,14 +92,15 @@ func (a *archive) migrate(b *base, ledgerDir string, files []*file) error {
 		a.newHoles.Store(true)
 	}
 	names, err := a.fs.List(ledgerDir)
+	hadRemnant := false
 	for _, name := range names {
 		if path := a.fs.PathJoin(ledgerDir, name); err == nil && strings.HasSuffix(name, remnantSuffix) {
-			err = a.migrateRemnant(path)
+			hadRemnant, err = true, a.migrateRemnant(path)
 		} else if err == nil && strings.HasSuffix(name, missedSuffix) {
 			err = a.fs.Remove(path)
 		}
 	}
-	if err == nil {
+	if err == nil && hadRemnant {
 		_, err = a.list()
 	}
 	return err

@@ -67,6 +67,7 @@ func (l *Ledger) inspectArchive() (failure error) {
 	for _, segment := range due {
 		failure = cmp.Or(failure, a.inspect(segment))
 	}
+	a.noteFitted(due)
 	return cmp.Or(failure, a.keepPagesOfSome(due, pagedPerInspection))
 }
 

@@ -179,10 +179,44 @@ func (a *archive) loadRoots(path string) error {
 	data, _ := disk.Unseal(sealed, 0)
 	r := entry.NewReader(data)
 	if version, roots := r.Byte(), readSubtrees(&r); version == format && r.Finish(rootsName) == nil {
+		a.learnWhole(roots)
 		a.learn(roots)
 		a.outline.saved = len(a.outline.high)
 	}
 	return nil
+}
+
+// learnWhole is a quicker learn for the subtrees of the tree's edge of which every segment is claimed. It takes those out of claimed.
+func (a *archive) learnWhole(claimed pack.Hashes) {
+	o := &a.outline
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	high := make(pack.Hashes, 2*len(claimed))
+	maps.Copy(high, o.high)
+	o.high = high
+	for top := range pack.Cover(0, a.size.Load()>>o.height<<o.height) {
+		first, end := top.First()>>o.height, top.End()>>o.height
+		if end-first > uint64(len(claimed)) {
+			continue
+		}
+		tree := make([]merkle.Hash, 0, 2*(end-first)) // level by level
+		for index := first; index < end; index++ {
+			tree = append(tree, claimed[Subtree{Level: o.height, Index: index}])
+		}
+		for i := 0; i+1 < len(tree); i += 2 {
+			tree = append(tree, merkle.NodeHash(tree[i], tree[i+1]))
+		}
+		if known, is := o.high[top]; !is || known != tree[len(tree)-1] {
+			continue
+		}
+		for level := o.height; level < top.Level; level++ {
+			for index := top.First() >> level; index < top.End()>>level; index, tree = index+1, tree[1:] {
+				s := Subtree{Level: level, Index: index}
+				o.high[s] = tree[0]
+				delete(claimed, s)
+			}
+		}
+	}
 }
 
 func inOrder(hashes pack.Hashes) []Subtree {

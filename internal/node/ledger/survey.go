@@ -17,7 +17,11 @@ func (a *archive) load(b *base, ledgerDir string) error {
 	if err := errors.Join(disk.SyncDir(a.fs, a.dir), a.loadRoots(a.fs.PathJoin(ledgerDir, rootsName))); err != nil {
 		return err
 	}
-	added, err := a.list()
+	names, err := a.names()
+	if err != nil {
+		return err
+	}
+	added, err := a.noticeChanges(nil, a.admitUnchanged(names))
 	if err == nil {
 		err = a.migrate(b, ledgerDir, added)
 	}
@@ -40,10 +44,23 @@ func (a *archive) load(b *base, ledgerDir string) error {
 // list brings the catalog up to date with the names in the folder, and returns the new files.
 func (a *archive) list() (added []*file, err error) {
 	before := a.catalog.names()
-	names, err := a.fs.List(a.dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	names, err := a.names()
+	if err != nil {
 		return nil, err
 	}
+	return a.noticeChanges(before, names)
+}
+
+func (a *archive) names() ([]string, error) {
+	names, err := a.fs.List(a.dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// noticeChanges takes the sorted names that the catalog had, and those that the folder has since shown.
+func (a *archive) noticeChanges(before, names []string) (added []*file, err error) {
 	slices.Sort(names)
 	defer a.countDenied(names)
 	for _, name := range before {
@@ -109,6 +126,7 @@ func (a *archive) notice(name string) (*file, error) {
 			a.handles.drop(f)
 			f.found.Store(nil)
 			f.durable.Store(false)
+			f.noted.Store(false)
 			f.foreign.Store(false)
 			f.suspect.Store(true)
 			if !f.served.Load() { // What it said of the tree may have changed too.

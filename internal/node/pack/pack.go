@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
@@ -55,12 +57,24 @@ func (n Name) String() string { return fmt.Sprintf("%015d-%015d-%x%s", n.First, 
 
 // ParseName tells whether a file has a pack's name.
 func ParseName(name string) (n Name, ok bool) {
-	var hash string
-	if _, err := fmt.Sscanf(name, "%d-%d-%64s", &n.First, &n.End, &hash); err != nil {
+	first, rest, _ := strings.Cut(name, "-")
+	end, rest, _ := strings.Cut(rest, "-")
+	hash, isPack := strings.CutSuffix(rest, Suffix)
+	if !isPack || len(hash) != 2*sha256.Size || strings.ToLower(hash) != hash {
 		return n, false
 	}
-	_, err := hex.Decode(n.Hash[:], []byte(hash[:min(len(hash), 2*sha256.Size)]))
-	return n, err == nil && n.First < n.End && n.End < 1<<63 && n.String() == name
+	var firstOK, endOK bool
+	n.First, firstOK = parsePosition(first)
+	n.End, endOK = parsePosition(end)
+	_, err := hex.Decode(n.Hash[:], []byte(hash))
+	return n, err == nil && firstOK && endOK && n.First < n.End
+}
+
+// parsePosition takes only the digits that String gives.
+func parsePosition(digits string) (uint64, bool) {
+	const width = 15
+	position, err := strconv.ParseUint(digits, 10, 63)
+	return position, err == nil && (len(digits) == width || len(digits) > width && digits[0] != '0')
 }
 
 // Object is a pack as a listing of a folder or bucket shows it, which is all that it takes to read the pack.
