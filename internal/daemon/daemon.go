@@ -32,3 +32,9 @@ func UsableMemory() int64 {
 	}
 	return int64(min(limit, math.MaxInt64) / 10 * 9)
 }
+
+// MachineMemory is UsableMemory, but no more than the machine has. It is 0 if that is unknown.
+func MachineMemory() int64 {
+	total, _ := memlimit.FromSystem()
+	return int64(min(total, uint64(UsableMemory())))
+}

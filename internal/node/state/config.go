@@ -29,6 +29,15 @@ type Config struct {
 // A smaller state takes less.
 const DefaultCacheBytes = 1000 << 20
 
+// cacheBytesPerEntry has room for the live rows and the filters of the usual traffic, which take about 4.
+const cacheBytesPerEntry = 6
+
+// ReplayCacheBytes returns the CacheBytes for a program that applies so many entries as fast as it can. That is ten times a node's
+// peak, at which a read of the disk for each row would set the pace. It is at most half of the machine's memory, or else the default.
+func ReplayCacheBytes(entries uint64) int64 {
+	return max(DefaultCacheBytes, int64(min(min(entries, 1<<40)*cacheBytesPerEntry, uint64(daemon.MachineMemory()/2))))
+}
+
 // Inside Config.Dir.
 const (
 	storeFolder  = "store"
