@@ -19,6 +19,20 @@ const (
 	loadWindow = 20 * time.Millisecond
 )
 
+// A joiner cannot vote without its snapshot, and rows are cheap to send. So a busy source may spend one part in rowShare of
+// its processors' time on reading them, if that gives more than busyBytes. A source that is short of time, or whose disk is
+// slow, reads them slowly, and so falls back to busyBytes by itself.
+const (
+	rowShare = 32
+	// rowFactor bounds the gain, so that commits keep over half of a source's link of 1 Gbit/s.
+	rowFactor = 4
+)
+
+// weightOfRows returns as how many bytes some rows count that took so long to read.
+func weightOfRows(bytes int, took time.Duration, processors int) int {
+	return min(bytes, max(bytes/rowFactor, int(took.Seconds()*rowShare/float64(processors)*busyBytes)))
+}
+
 // After a stall, the writes that piled up have 2 s to commit, and need all that the machine has. So bulk
 // work stops altogether while they drain. It never waits while commit stands still, since commit may
 // then be waiting for the very node that it would serve.

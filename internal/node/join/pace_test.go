@@ -81,3 +81,11 @@ func TestAStallIsSeenThoughNobodyAsksForAnything(t *testing.T) {
 		}
 	})
 }
+
+func TestRowsGoFasterOnlyWhileTheyAreCheap(t *testing.T) {
+	for took, want := range map[time.Duration]int{time.Millisecond: busyBytes / 4, time.Second / 8: busyBytes / 2, time.Second: busyBytes} {
+		if got := weightOfRows(busyBytes, took, 8); got != want {
+			t.Errorf("rows that took %v weigh %d, not %d", took, want, got)
+		}
+	}
+}
