@@ -18,7 +18,7 @@ import (
 // A bulk issue stores its receipts in rounds, several at once. Each receipt of a round has a file open.
 const (
 	receiptsInRound = 512
-	roundsAtOnce    = 8
+	roundsAtOnce    = 12
 )
 
 func (b *bulkIssue) makeReceiptFolder() error {
@@ -44,7 +44,7 @@ func (b *bulkIssue) keepReceipts(items iter.Seq[*bulk.Item]) iter.Seq[*bulk.Item
 	return func(yield func(*bulk.Item) bool) {
 		folder := files.NewBatches(b.receipts)
 		defer folder.Close()
-		rounds := ordered.Chunks(items, min(receiptsInRound, 1+daemon.FileLimit()/4/roundsAtOnce))
+		rounds := ordered.Chunks(items, min(receiptsInRound, 1+daemon.FileLimit()/3/roundsAtOnce))
 		for round := range ordered.Map(rounds, roundsAtOnce, func(round []*bulk.Item) []*bulk.Item { return b.keepRound(folder, round) }) {
 			if slices.ContainsFunc(round, func(item *bulk.Item) bool { return !yield(item) }) {
 				return
@@ -71,7 +71,7 @@ func (b *bulkIssue) keepRound(folder *files.Batches, round []*bulk.Item) []*bulk
 			others = append(others, fresh[i])
 		}
 	}
-	ordered.Each(others, 4, func(item *bulk.Item) { item.Err = b.keepReceipt(item.Done) })
+	ordered.Each(others, 3, func(item *bulk.Item) { item.Err = b.keepReceipt(item.Done) })
 	return round
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -56,6 +57,28 @@ func TestABatchNamesOnlyWhatIsSyncedAndThenSyncsTheFolder(t *testing.T) {
 	b.syncFolder = func(string) error { return errors.New("the disk has failed") }
 	if b.Create(batchOf("d"))[0] {
 		t.Error("a name that may be lost counts as created")
+	}
+}
+
+func TestALargeBatchSyncsItsFileSystemOrElseEachFile(t *testing.T) {
+	var names []string
+	for i := range manyFiles {
+		names = append(names, fmt.Sprint(i))
+	}
+	for failure, want := range map[error]int32{nil: 0, errors.ErrUnsupported: manyFiles} {
+		dir := t.TempDir()
+		b := NewBatches(dir)
+		var each atomic.Int32
+		var written, named []os.DirEntry
+		b.syncFile = func(*os.File) error { each.Add(1); return nil }
+		b.syncFileSystem = func(own string) error {
+			written, _ = os.ReadDir(own)
+			named, _ = os.ReadDir(dir)
+			return failure
+		}
+		if created := b.Create(batchOf(names...)); slices.Contains(created, false) || each.Load() != want || len(written) != manyFiles || len(named) != 1 {
+			t.Errorf("%v: %d files were written and %d named at the sync, and %d were synced alone", failure, len(written), len(named)-1, each.Load())
+		}
 	}
 }
 

@@ -17,16 +17,20 @@ import (
 // syncers is how many files of a batch are synced at once. The system merges their flushes of the disk.
 const syncers = 8
 
+// manyFiles is how many are worth a sync of their whole file system.
+const manyFiles = 256
+
 // Batches makes many new files in one folder, which only their owner can read. It is safe for concurrent use.
 //
 // A folder takes one change at a time, and Replace makes two changes and a sync for each file. Here a batch is written and
 // synced in a folder of its own, each file is then linked into place, and one sync covers those names. So a name never
 // shows less than its whole content, whatever happens. journal/decisions/receipts-in-rounds.md has the figures.
 type Batches struct {
-	dir, staging string
-	naming       sync.Mutex // Threads that take turns at the folder's own lock would each have to be woken for each file.
-	syncFile     func(*os.File) error
-	syncFolder   func(string) error
+	dir, staging   string
+	naming         sync.Mutex // Threads that take turns at the folder's own lock would each have to be woken for each file.
+	syncFile       func(*os.File) error
+	syncFolder     func(string) error
+	syncFileSystem func(dir string) error
 }
 
 // File is a name in a folder, and its content.
@@ -45,7 +49,10 @@ type staged struct {
 
 // NewBatches begins to add to a folder.
 func NewBatches(dir string) *Batches {
-	return &Batches{dir: dir, staging: filepath.Join(dir, tempPrefix+"batches"), syncFile: (*os.File).Sync, syncFolder: SyncDir}
+	return &Batches{
+		dir: dir, staging: filepath.Join(dir, tempPrefix+"batches"),
+		syncFile: (*os.File).Sync, syncFolder: SyncDir, syncFileSystem: syncFileSystem,
+	}
 }
 
 // Close removes the temporary files, also those of a program that was killed. That can only make a live one's batch fail.
@@ -67,11 +74,7 @@ func (b *Batches) Create(batch []File) (created []bool) {
 		all[i] = &staged{path: filepath.Join(b.dir, f.Name), temp: filepath.Join(own, strconv.Itoa(i))}
 		all[i].write(f.Content)
 	}
-	ordered.Each(all, syncers, func(s *staged) {
-		if s.file != nil {
-			s.err = errors.Join(s.err, b.syncFile(s.file), s.file.Close())
-		}
-	})
+	b.sync(own, all)
 	b.name(all)
 	for i, s := range all {
 		created[i] = s.err == nil
@@ -89,8 +92,21 @@ func (s *staged) write(content []byte) {
 	leaveToOwner(s.temp)
 	if s.err = write(s.file, content, 0o600); s.err == nil {
 		s.info, s.err = s.file.Stat()
-		startWriting(s.file)
 	}
+}
+
+// sync makes the written files of a batch durable, and closes them. To sync a whole file system may also write other programs'
+// data, so it is only worth it for many files.
+func (b *Batches) sync(own string, all []*staged) {
+	finish := b.syncFile
+	if len(all) >= manyFiles && b.syncFileSystem(own) == nil {
+		finish = writeFailure
+	}
+	ordered.Each(all, syncers, func(s *staged) {
+		if s.file != nil {
+			s.err = errors.Join(s.err, finish(s.file), s.file.Close())
+		}
+	})
 }
 
 // name links the synced files into place.

@@ -14,6 +14,3 @@ func PresentName(f *os.File) (string, error) {
 
 // dropCache makes the next read of a synced file go to its disk.
 func dropCache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) } // It is only advice.
-
-// startWriting sends a file's content to its disk, and does not wait. Only a sync makes it durable, or reports a failure.
-func startWriting(f *os.File) { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }

@@ -12,4 +12,6 @@ func PresentName(*os.File) (string, error) { return "", errors.ErrUnsupported }
 
 func dropCache(*os.File) {}
 
-func startWriting(*os.File) {}
+func syncFileSystem(string) error { return errors.ErrUnsupported }
+
+func writeFailure(f *os.File) error { return f.Sync() }
