@@ -47,7 +47,7 @@ func (r *reader) filesOfFolder(pattern string, read func(item *Item, path string
 		for _, entry := range entries {
 			name := entry.Name()
 			path := filepath.Join(r.Path, name)
-			p := origin{name, func(item *Item) error { return read(item, path) }, func() []string { return r.numbersOfFile(path, pattern != "") }}
+			p := origin{name, func(item *Item) error { return read(item, path) }, func() []string { return r.numbersOfFile(path, pattern != "") }, 0}
 			if strings.HasPrefix(name, ".") || pattern != "" && !matches(pattern, name) {
 				p.read = skip
 			}

@@ -49,15 +49,14 @@ func (r *reader) readLines(from io.Reader, isUTF16 bool) (iter.Seq[*Item], error
 	r.giveUpAfter = MaxUnreadable
 	return r.readAll(func(yield func(origin) bool) {
 		for ; more; more = l.next() {
-			release, text := r.texts.take(int64(len(l.Bytes()))), bytes.Clone(l.Bytes())
+			text := bytes.Clone(l.Bytes())
 			read := func(item *Item) error {
-				defer release()
 				if isUTF16 && bytes.ContainsRune(text, '\ufffd') { // which the decoder puts for what it cannot read
 					return errors.New("the UTF-16 text holds a lone surrogate, or U+FFFD: save the file as UTF-8")
 				}
 				return r.readLine(item, text)
 			}
-			if !yield(origin{fmt.Sprint("line ", l.number), read, func() []string { return r.numbersOfLine(text) }}) {
+			if !yield(origin{fmt.Sprint("line ", l.number), read, func() []string { return r.numbersOfLine(text) }, int64(len(text))}) {
 				return
 			}
 		}

@@ -44,7 +44,7 @@ func (r *reader) readManifest(from io.Reader) (iter.Seq[*Item], error) {
 			path := relativeTo(folder, line.row[fileColumn])
 			read := func(item *Item) error { return r.readListed(item, line, path) }
 			numbers := func() []string { return append(r.numbersOfFile(path, false), line.row[numberColumn]) }
-			if !yield(origin{fmt.Sprint("line ", line.number), read, numbers}) {
+			if !yield(origin{fmt.Sprint("line ", line.number), read, numbers, 0}) {
 				return
 			}
 		}

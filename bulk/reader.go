@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,6 +28,7 @@ type origin struct {
 	name    string
 	read    func(*Item) error
 	numbers func() []string // what can be told of its number if it is at fault; nil if nothing
+	bytes   int64           // of the text that it holds
 }
 
 // readAll reads every place, and then refuses what only the passing of time, or another document, shows to be at fault.
@@ -34,7 +36,7 @@ func (r *reader) readAll(origins iter.Seq[origin]) (iter.Seq[*Item], error) {
 	items, claimed := &shelf{whole: map[int]*Item{}}, claims{}
 	var seen []*sighting // by index
 	failures := 0
-	for read := range ordered.Map(origins, 4*runtime.GOMAXPROCS(0), readToShelve) {
+	for read := range r.readInRuns(origins) {
 		item, index := read.item, items.add(read.item, read.packed)
 		seen = append(seen, read.seen)
 		claimed.note(items, index, item)
@@ -69,11 +71,53 @@ type shelved struct {
 	packed []byte
 }
 
-func readToShelve(p origin) (s shelved) {
-	s.item = readItem(p)
-	s.seen, s.item.seen = s.item.seen, nil
-	s.packed = pack(s.item)
-	return s
+// run is origins that one core reads in turn, since waking a core costs more than reading a line.
+type run struct {
+	origins []origin
+	bytes   int64
+	release func()
+}
+
+func (r *reader) readInRuns(origins iter.Seq[origin]) iter.Seq[shelved] {
+	return func(yield func(shelved) bool) {
+		for read := range ordered.Map(r.runs(origins), 2*runtime.GOMAXPROCS(0), run.read) {
+			if slices.ContainsFunc(read, func(s shelved) bool { return !yield(s) }) {
+				return
+			}
+		}
+	}
+}
+
+// runs begins with short ones, so that a few large files are read on all cores too.
+func (r *reader) runs(origins iter.Seq[origin]) iter.Seq[run] {
+	const longest, mostBytes, growEvery = 32, 64 << 10, 256
+	return func(yield func(run) bool) {
+		var next run
+		flush := func() bool {
+			full := next
+			full.release, next = r.texts.take(next.bytes), run{}
+			return yield(full)
+		}
+		count := 0
+		for o := range origins {
+			next.origins, next.bytes, count = append(next.origins, o), next.bytes+o.bytes, count+1
+			if (len(next.origins) > min(longest-1, count/growEvery) || next.bytes >= mostBytes) && !flush() {
+				return
+			}
+		}
+		flush()
+	}
+}
+
+func (r run) read() []shelved {
+	defer r.release()
+	all := make([]shelved, len(r.origins))
+	for i, o := range r.origins {
+		item := readItem(o)
+		all[i].item, all[i].seen, item.seen = item, item.seen, nil
+		all[i].packed = pack(item)
+	}
+	return all
 }
 
 func readItem(p origin) *Item {
