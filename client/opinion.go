@@ -1,50 +1,75 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// askOpinions has a node of another member judge a flight of refused writes by its own committed state. It returns what has been
-// agreed if that ends them all, and otherwise nil. The nearest such node commits at about the same time as the refuser, unless it
-// is catching up. Then the leader is asked.
-func (f *flight) askOpinions() *protocol.WriteReply {
+// askSecondNode has a node of another member judge a flight of refused writes. It returns what has been agreed, or nil, and
+// whether it has sent the writes again.
+//
+// A neighbour commits at about the same time as the refuser, so its opinion comes at once unless it is catching up. Any other
+// opinion takes a round trip, and may not end the writes. So they are sent again meanwhile, and the first agreement counts.
+func (f *flight) askSecondNode() (shared *protocol.WriteReply, sentAgain bool) {
 	c, seats := f.writer.client, newSeats()
 	seats[0].hold(f.link.node)
-	nearest := c.network.choose(&question{seat: seats[1]}, nil)
-	if nearest == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
-		return nil
+	l := c.network.choose(&question{seat: seats[1]}, nil)
+	if l == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
+		return f.askAgain(c.life), true
 	}
+	call := f.review()
+	if !l.node.distant.Load() {
+		brief, cancel := context.WithTimeout(c.life, stallGrace)
+		defer cancel()
+		if shared = f.askOpinion(brief, l, call); shared != nil {
+			return shared, false
+		}
+		leader := c.network.leader.Load()
+		if l = nil; brief.Err() != nil && leader != nil && seats[1].admits(leader) {
+			l = leader.pick()
+		}
+	}
+	if l == nil {
+		return f.askAgain(c.life), true
+	}
+	ctx, cancel := context.WithCancel(c.life)
+	opinion := make(chan *protocol.WriteReply, 1)
+	go func() {
+		agreed := f.askOpinion(ctx, l, call)
+		if opinion <- agreed; agreed != nil {
+			cancel()
+		}
+	}()
+	shared = f.askAgain(ctx)
+	cancel()
+	return cmp.Or(<-opinion, shared), true
+}
+
+func (f *flight) review() *protocol.Review {
 	f.draft()
-	call := &protocol.Review{MinSize: c.session.MinSize(), Request: f.request.Append(nil)}
+	call := &protocol.Review{MinSize: f.writer.client.session.MinSize(), Request: f.request.Append(nil)}
 	for _, d := range f.refusals {
 		call.MinSize = max(call.MinSize, d.position+1)
 	}
-	shared, late := f.askOpinion(nearest, call)
-	if leader := c.network.leader.Load(); late && leader != nil && leader != nearest.node && seats[1].admits(leader) {
-		if l := leader.pick(); l != nil {
-			shared, _ = f.askOpinion(l, call)
-		}
-	}
-	return shared
+	return call
 }
 
-func (f *flight) askOpinion(l *link, call *protocol.Review) (shared *protocol.WriteReply, late bool) {
+// askOpinion has a node judge the writes by its own committed state. It returns what has been agreed if that ends them all, and otherwise nil.
+func (f *flight) askOpinion(ctx context.Context, l *link, call *protocol.Review) (shared *protocol.WriteReply) {
 	c, m := f.writer.client, refusalsMatter{f.writer.client, f.Writes}
-	ctx, cancel := context.WithTimeout(c.life, stallGrace+2*l.roundTrip)
-	defer cancel()
 	_, body, err := c.attempt(ctx, &question{kind: protocol.KindReview, body: call, node: l.node.name}, l, nil)
 	if err != nil {
-		return nil, ctx.Err() != nil
+		return nil
 	}
 	opinion, err := m.read(body)
 	if err == nil {
 		shared, err = m.agree(ctx, f.refuserSays(), word[*protocol.WriteReply]{l, opinion})
 	}
 	if err != nil || slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Rival == nil }) {
-		return nil, false
+		return nil
 	}
-	return shared, false
+	return shared
 }

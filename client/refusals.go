@@ -101,7 +101,7 @@ func (f *flight) refuserSays() word[*protocol.WriteReply] {
 }
 
 // askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
-func (f *flight) askAgain() *protocol.WriteReply {
+func (f *flight) askAgain(ctx context.Context) *protocol.WriteReply {
 	c := f.writer.client
 	patience := f.Writes[0].Call.Began() + provedPatience - c.elapsed()
 	if slices.ContainsFunc(f.refusals, func(d uncheckedRefusal) bool { return d.proved == nil }) {
@@ -110,7 +110,7 @@ func (f *flight) askAgain() *protocol.WriteReply {
 	if f.sign() != nil {
 		return nil // the writes go again, and then meet that failure themselves
 	}
-	ctx, cancel := context.WithTimeout(c.life, patience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true, flight: f}
 	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, f.refuserSays())
@@ -157,12 +157,9 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 	var shared *protocol.WriteReply
 	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
 	alone := isAlone()
+	var sentAgain bool
 	if !alone {
-		shared = second.askOpinions()
-	}
-	sentAgain := !alone && shared == nil
-	if sentAgain {
-		shared = second.askAgain()
+		shared, sentAgain = second.askSecondNode()
 		alone = shared == nil && isAlone()
 	}
 	var r ruling

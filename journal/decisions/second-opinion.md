@@ -8,8 +8,10 @@ On separate machines, the slowest answer of most seconds took two round trips. A
 ## What we chose
 
 The new call Review has the second node judge the writes by its own committed state. A neighbour commits at about the same moment as the entry node, so that takes about a millisecond.
-If that node has not answered within 100 ms and two round trips, it is most likely catching up, and the leader is asked in the same way.
-If no node confirms every refusal, as with nodes of 0.5.0, the client sends the writes through a second node as before.
+If that node does not confirm every refusal, as with nodes of 0.5.0, the client sends the writes through a second node as before.
+If it has not answered within 100 ms, it is most likely catching up, and the leader's opinion is asked beside that. So is the nearest node's, if the client has no second node near.
+
+At first the client waited for a far opinion before it sent the writes again. In the scenario `dishonest`, where the node that it asks may have fallen silent, that raised the worst wait from 2.28 s to 2.88 s, twice.
 
 With six voters in three regions at 25,000 writes/s, the slowest answer in a quarter of a second was typically:
 

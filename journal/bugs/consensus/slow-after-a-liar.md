@@ -21,3 +21,6 @@ Each run below has twelve lies. All were on six cores of a crowded machine, and 
 A client of the liar must then still open a connection to a far node. In the last two runs the latest write of every late spell was a refusal, which goes to a second node after that.
 
 We did not stop voters from giving way to the lost leader, or limit them to once. The liar of this scenario sends no campaign while it lies, so neither could be measured.
+
+A second node now [confirms most refusals from its own state](../../decisions/second-opinion.md), which has not closed the case. On three cores two runs gave 2.46 and 2.49 s, and one run without that change 2.28 s.
+These clients have no second node near. Their latest writes are mostly the losers of races, whose rule changes to a conflict between the two nodes' answers, so that the write must still be sent again.
