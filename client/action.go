@@ -37,6 +37,8 @@ type Action struct {
 	OriginalFrom *document.Document
 	// ForApproval files the event, whether or not the member demands approval. This key alone then never saves it.
 	ForApproval bool
+	// BeforeFiling, if set, gets the id under which the event is about to be filed, also at a repeat. Its error stops the filing.
+	BeforeFiling func(ctx context.Context, instruction string) error
 
 	memory versionMemory
 	Blank  bool // an issue or an endorsement to bearer; see InBlank

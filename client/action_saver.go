@@ -22,6 +22,8 @@ type actionSaver struct {
 	disk     profileDisk
 	// beforeFiling, if set, may keep an event from being filed as an instruction.
 	beforeFiling func(context.Context, trade.Event) error
+	// callersCheck is the action's BeforeFiling.
+	callersCheck func(context.Context, string) error
 }
 
 // actionLedger is all that an actionSaver asks of the client.
@@ -46,6 +48,7 @@ func (*wholeCall) actions(c *Client) actionSaver {
 }
 
 func (s actionSaver) do(ctx context.Context, a *Action) (*Done, error) {
+	s.callersCheck = a.BeforeFiling
 	id, unfit := s.normalize(a)
 	if unfit != nil && !errors.Is(unfit, ErrUnfit) {
 		return nil, refusedFor(unfit)

@@ -27,6 +27,11 @@ func (s actionSaver) file(ctx context.Context, e *trade.Event) (*Saved, error) {
 			return nil, err
 		}
 	}
+	if s.callersCheck != nil {
+		if err := s.callersCheck(ctx, trade.InstructionID(s.profile.Name, e.FiledBody())); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := s.ledger.Write(ctx, trade.FileInstruction(s.profile.Name, 0, e.Write())); err != nil {
 		return nil, err
 	}

@@ -118,3 +118,32 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterNodeMissing"}', value: 1 }
           - { labels: '{alertname="TidewaterGatewayMissing"}', value: 1 }
+  - name: a network that loses its voters one by one, beside a small one that is whole
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_gateway_voters_may_fail{instance="large"}', values: 2 1x14 0x4 -1x4 }
+      - { series: 'tidewater_gateway_voters_may_fail{instance="small"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 14m
+        exp_samples: [{ labels: '{alertname="TidewaterOneVoterMayFail",severity="warning"}', value: 1 }]
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 19m
+        exp_samples: [{ labels: '{alertname="TidewaterNoVoterMayFail",severity="critical"}', value: 1 }]
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 23m
+        exp_samples: [{ labels: '{alertname="TidewaterNoMajority",severity="critical"}', value: 1 }]
+  - name: a vote and a certificate whose last days begin after ten minutes, and a gateway that hears from nobody
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_gateway_vote_deadline_seconds{instance="g",proposal="bank2/x"}', values: 87000x20 }
+      - { series: 'tidewater_gateway_certificate_expiry_seconds{instance="g"}', values: 173400x20 }
+      - { series: 'tidewater_gateway_proposals_unread{instance="g"}', values: 1x20 }
+      - { series: 'tidewater_gateway_identity_provider_failing{instance="g"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (severity) (ALERTS{alertstate="firing",instance="g"})
+        eval_time: 1m
+        exp_samples: [{ labels: '{severity="info"}', value: 1 }, { labels: '{severity="warning"}', value: 1 }]
+      - expr: count by (severity) (ALERTS{alertstate="firing",instance="g"})
+        eval_time: 16m
+        exp_samples: [{ labels: '{severity="info"}', value: 1 }, { labels: '{severity="warning"}', value: 4 }, { labels: '{severity="critical"}', value: 1 }]

@@ -188,6 +188,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A bulk issue's receipts](decisions/receipts-in-rounds.md) | A folder takes one change at a time, so a round of files is synced apart and linked into place. |
 | [The feed's cursor](decisions/feed.md) | A cursor names its ledger, and moves only on evidence that the events were handled. |
 | [The book, search, and the states in a feed](decisions/the-book.md) | The client follows each document with the rules, and keeps the result in one SQLite file with checksums, whose blocks a search scans. |
+| [Staff sign-in, and alerts for an operator](decisions/staff-sign-in.md) | A provider's token becomes a named token. A mark on the ledger keeps a filer from approving at any gateway. The gateway reports the margin and awaited votes. |
 | [Locks and replacements](decisions/files-of-other-people.md) | One package locks and replaces the files of members and auditors, and works on shares that have no modes or cannot sync a folder. |
 
 ## Lab

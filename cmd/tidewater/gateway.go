@@ -25,9 +25,9 @@ const tokenFolder = "gateway"
 const tokensUsage = "the `folder` of the tokens (default: gateway/ in the profile)"
 
 type gatewayFlags struct {
-	listen, tokens, writeLog, certificate, key string
-	hosts                                      []string
-	governance, openAPI, behindProxy           bool
+	listen, tokens, signIn, writeLog, certificate, key string
+	hosts                                              []string
+	governance, openAPI, behindProxy                   bool
 
 	served *gateway.Certificate // from openListener
 }
@@ -61,7 +61,8 @@ The gateway makes those that are missing. 'gateway token' makes tokens with name
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:8080", "the `address` to listen on; any but loopback needs --tls-cert or --behind-proxy")
 	flags.StringVar(&f.tokens, "tokens", "", tokensUsage)
-	flags.StringVar(&f.writeLog, "write-log", "", "once there are named tokens, record who asks for each write in this `file` (default: writes.log beside the tokens)")
+	flags.StringVar(&f.signIn, "sign-in", "", "let staff sign in through the OpenID Connect provider that this `file` describes")
+	flags.StringVar(&f.writeLog, "write-log", "", "with named tokens or --sign-in, record who asks for each write in this `file` (default: writes.log beside the tokens)")
 	flags.BoolVar(&f.governance, "governance", false, "load the governance key, so that govern.token can propose and vote")
 	flags.StringSliceVar(&f.hosts, "host", nil, "a DNS `name` by which callers reach the gateway, besides localhost")
 	flags.StringVar(&f.certificate, "tls-cert", "", "serve HTTPS with this certificate `file`, in PEM")
@@ -90,6 +91,10 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 			return wrongCall("--write-log: %w", err)
 		}
 	}
+	provider, err := a.openProvider(f.signIn, profile, log)
+	if err != nil {
+		return err
+	}
 	listener, url, err := f.openListener(log)
 	if err != nil {
 		return wrongCall("%w", err)
@@ -103,7 +108,7 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	}
 	defer runtime.KeepAlive(gateway.TuneRuntime())
 	return gateway.New(gateway.Config{
-		Client: c, Tokens: tokens, Certificate: f.served, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
+		Client: c, Tokens: tokens, Staff: provider, Certificate: f.served, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
 		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout, Ephemeral: a.ephemeral, Signed: keys.Signed}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
 	}).Serve(cmd.Context(), listener)
 }

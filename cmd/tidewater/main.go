@@ -111,6 +111,7 @@ func (a *app) root() *cobra.Command {
 	flags.StringVar(&a.input, "input", "", "write only if what is read from files has this `digest`")
 	flags.Lookup("input").Hidden = true // only the command that repeats a write needs it
 	root.AddCommand(a.commands()...)
+	a.addVersionFlag(root)
 	readFlagsPlainly(root)
 	return root
 }

@@ -39,3 +39,14 @@ func builtFrom() string {
 	}
 	return commit + changes
 }
+
+// addVersionFlag makes 'tidewater --version' the command 'version'. Cobra's own flag would ignore --json.
+func (a *app) addVersionFlag(root *cobra.Command) {
+	asked := root.Flags().Bool("version", false, "show this build's version, and exit")
+	root.RunE = func(cmd *cobra.Command, args []string) error {
+		if *asked {
+			return a.versionCommand().RunE(cmd, args)
+		}
+		return cmd.Help()
+	}
+}

@@ -12,11 +12,13 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/member/staff"
 )
 
 const (
 	positionHeader = "Tidewater-Position"
 	keyHeader      = "Idempotency-Key"
+	requestHeader  = "X-Request-Id"
 )
 
 // call is one request on its way through the gateway.
@@ -33,10 +35,11 @@ type call struct {
 	position uint64 // the caller's session
 	answered bool   // the route has written the response itself
 
-	named  *NamedToken // the caller's token, if it has a name
-	secret string      // of that token
-	lent   *signer     // of that token, if the call uses it
-	line   *logLine    // of the log of writes, if the call belongs there
+	named  *NamedToken   // the caller's token, if it has a name
+	secret string        // of that token
+	lent   *signer       // of that token, if the call uses it
+	person *staff.Person // if the identity provider has made the token; named then has that person's rights
+	line   *logLine      // of the log of writes, if the call belongs there
 
 	held  [5]hold // of the calls, a lane, the two sizes of body, and the answers
 	holds int
@@ -53,6 +56,10 @@ func (c *call) run() (answer any, err error) {
 	}
 	if err := checkNoneRepeated(c.r.Header); err != nil {
 		return nil, err
+	}
+	if open := c.signInRoutes[c.r.URL.Path]; open != nil && c.r.Method == open.method {
+		c.route = open
+		return c.serveSignIn()
 	}
 	if err := c.identify(); err != nil {
 		return nil, err
@@ -201,7 +208,7 @@ func (c *call) finish(answer any, err error) {
 	defer returnBuffer(body)
 	c.encoder.encode(body, answer)
 	header := c.w.Header()
-	if c.route != nil {
+	if c.route != nil && c.scope != 0 {
 		header[positionHeader] = []string{strconv.FormatUint(max(c.position, c.Client.Position()), 10)}
 	}
 	header["Content-Type"], header["Content-Length"] = kind, []string{strconv.Itoa(body.Len())}

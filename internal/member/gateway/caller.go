@@ -16,6 +16,8 @@ func (c *call) identify() (err error) {
 	if shown != "" && strings.EqualFold(scheme, "Bearer") {
 		if c.secret, c.scope = shown, c.Tokens.scopeOf(shown); c.scope != 0 {
 			return nil
+		} else if c.isProviderToken() {
+			return c.identifyPerson()
 		}
 	}
 	if c.named, err = c.findToken(); err == nil {
@@ -36,9 +38,11 @@ func (c *call) findToken() (*NamedToken, error) {
 	return token, nil
 }
 
-// recheckToken fails once the caller's named token has been removed.
+// recheckToken fails once the caller's named token has been removed, or the provider's token has expired.
 func (c *call) recheckToken() (err error) {
-	if c.named != nil {
+	if c.person != nil {
+		return c.checkUnexpired()
+	} else if c.named != nil {
 		_, err = c.findToken()
 	}
 	return err
@@ -93,7 +97,10 @@ func (c *call) permitAction(a *client.Action) error {
 		return withoutVerdict(err)
 	}
 	member, _ := roster.Member(c.Client.Profile().Name)
-	return c.outOfLimits(in.Details.CheckApprover(limits, member.Controls))
+	if err := c.outOfLimits(in.Details.CheckApprover(limits, member.Controls)); err != nil {
+		return err
+	}
+	return c.checkSecondPerson(a, in)
 }
 
 // withoutVerdict is for the failure of a read that comes before a write. That an instruction is missing, or that the nodes

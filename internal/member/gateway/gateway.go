@@ -25,6 +25,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/member/staff"
 )
 
 // Limits. Past one of the counts the answer is "not now", and past a size it is "refused".
@@ -58,6 +59,8 @@ type Config struct {
 	// Named may be nil. Once it has had a token, every request for a write is recorded in the file WriteLog.
 	Named    *NamedTokens
 	WriteLog string
+	// Staff, if it is not nil, is the identity provider whose tokens are taken too. Every request for a write is then recorded.
+	Staff *staff.Provider
 	// SignerOptions are for the clients of the named tokens that have profiles of their own.
 	SignerOptions client.Options
 	// Certificate, if it serves HTTPS, is watched for a renewal that fails.
@@ -77,6 +80,9 @@ type Gateway struct {
 	meter   *meter
 	encoder encoder
 	signers signers
+
+	signInRoutes map[string]*route
+	signIns      *semaphore.Weighted
 
 	tokenWatch     *tokenWatch
 	logFile        *logFile
@@ -102,13 +108,15 @@ func allRoutes() []*route {
 // New returns a gateway. The caller closes the client once Serve has returned.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		Config: config, routes: map[string]*route{}, meter: newMeter(config.Certificate), tokenWatch: watchTokens(config.Named), logFile: newLogFile(config.WriteLog),
+		Config: config, routes: map[string]*route{}, tokenWatch: watchTokens(config.Named), logFile: newLogFile(config.WriteLog),
 		calls: semaphore.NewWeighted(maxCalls), fileBodies: semaphore.NewWeighted(maxFileBodies), probes: semaphore.NewWeighted(maxProbes),
 		bodies: semaphore.NewWeighted(maxBodies), gathering: semaphore.NewWeighted(maxGathering),
 		lanes: map[lane]*semaphore.Weighted{
 			pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds), receiptLane: semaphore.NewWeighted(maxReceipts),
 		},
 	}
+	g.meter = newMeter(config.Certificate, &watch{gateway: g})
+	g.signInRoutes, g.signIns = signInRoutes(), semaphore.NewWeighted(maxSignIns)
 	g.signers.bySecret = map[string]*signer{}
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	for _, r := range allRoutes() {
@@ -127,6 +135,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var stopped sync.WaitGroup
 	var cutShort error
+	if g.Staff != nil {
+		stopped.Go(func() { g.Staff.Follow(ctx) })
+	}
 	stopped.Go(func() {
 		<-ctx.Done()
 		g.stop()

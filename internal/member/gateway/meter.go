@@ -41,9 +41,10 @@ type meter struct {
 	waits   *hdrhistogram.Histogram // of the current second, in microseconds
 }
 
-func newMeter(certificate *Certificate) *meter {
+func newMeter(certificate *Certificate, others ...prometheus.Collector) *meter {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(others...)
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_gateway_certificate_stuck", Help: "1 while the certificate's files cannot be loaded, so that an older pair stays in use.",
 	}, certificate.stuck)

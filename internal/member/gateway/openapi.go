@@ -31,7 +31,7 @@ func describe() *huma.OpenAPI {
 		Security: []map[string][]string{{"token": {}}},
 		Components: &huma.Components{
 			Schemas:         registry,
-			SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", Description: "One of the gateway's tokens: read, write or govern."}},
+			SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", Description: "One of the gateway's tokens: read, write or govern. With --sign-in, also a JWT of the member's identity provider."}},
 		},
 	}
 	operations := make([]*huma.Operation, len(routes))

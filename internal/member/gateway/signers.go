@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // openPatience is longer than an HSM is waited for, so only a disk that hangs uses it up.
 const openPatience = 15 * time.Second
+
+// groupSigner and a profile's folder stand in for a secret. Such a signer serves the staff's groups until the gateway stops.
+const groupSigner = "group:"
 
 // signer is the client that signs for one named token. It belongs to the token and not to the profile's folder, which may
 // hold another person's key by the time that another token names it.
@@ -34,7 +38,11 @@ func (c *call) useSigner() error {
 	if !c.route.usesSigner || c.named == nil || c.named.Profile == "" {
 		return nil
 	}
-	c.lent = c.lendSigner(c.secret, c.named.Profile)
+	if c.person != nil {
+		c.lent = c.lendSigner(groupSigner+c.named.Profile, c.named.Profile)
+	} else {
+		c.lent = c.lendSigner(c.secret, c.named.Profile)
+	}
 	if err := c.lent.await(); err != nil {
 		rule := "no-key"
 		if errors.Is(err, sig.ErrCannotSign) {
@@ -99,7 +107,7 @@ func (g *Gateway) keepSigner(s *signer, secret, profile string) {
 	if s.client, s.err = g.openProfile(profile); s.err != nil {
 		g.signers.drop(secret)
 	}
-	if close(s.opened); s.err != nil || !g.awaitRemoval(secret) {
+	if close(s.opened); s.err != nil || strings.HasPrefix(secret, groupSigner) || !g.awaitRemoval(secret) {
 		return
 	}
 	g.signers.drop(secret)

@@ -47,6 +47,9 @@ type About struct {
 	Caller string             `json:"caller" doc:"The name of the token that this request showed."`
 	Limits *governance.Limits `json:"limits,omitempty" doc:"What a named token may write and approve. The roster has the limits of its key, which apply too."`
 	Key    uint32             `json:"key" doc:"The number of the key that signs this token's events."`
+
+	Person     string `json:"person,omitempty" doc:"The identity provider's id of the caller, if that has made the token."`
+	StorageKey []byte `json:"storage_key,omitempty" doc:"A secret of that person, the same at each sign-in, under which the console encrypts what a browser stores."`
 }
 
 func (c *call) about(*struct{}) (*About, error) {
@@ -57,6 +60,9 @@ func (c *call) about(*struct{}) (*About, error) {
 	}
 	if c.named != nil {
 		about.Limits = &c.named.Limits
+	}
+	if c.person != nil {
+		about.Person, about.StorageKey = c.person.ID, c.derive("storage", c.Staff.Issuer, c.person.ID)
 	}
 	return about, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"sync"
 	"time"
@@ -71,10 +72,21 @@ func (c *Certificate) TLSConfig() *tls.Config {
 
 // stuck is the value of a gauge. A gateway with no certificate has 0.
 func (c *Certificate) stuck() float64 {
-	if c != nil {
-		if _, stuck := c.latest(); stuck {
-			return 1
+	if c == nil {
+		return 0
+	}
+	_, stuck := c.latest()
+	return oneIf(stuck)
+}
+
+// expiry returns the first moment at which a certificate of the served chain expires.
+func (c *Certificate) expiry() time.Time {
+	pair, _ := c.latest()
+	first := pair.Leaf.NotAfter
+	for _, der := range pair.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(der); err == nil && issuer.NotAfter.Before(first) {
+			first = issuer.NotAfter
 		}
 	}
-	return 0
+	return first
 }

@@ -165,6 +165,9 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 	if err := c.permitSending(); err != nil {
 		return nil, err
 	}
+	if err := c.markBeforeFiling(a); err != nil {
+		return nil, err
+	}
 	done, err := c.Client.Do(c.ctx, *a)
 	if err != nil {
 		return nil, err

@@ -13,12 +13,16 @@ import (
 // The log of writes records who asked for which write, and what came of it. The gateway's other log drops lines under load,
 // and this one may not: a write leaves only once its line is on disk.
 
+const maxRequestID = 200 // bytes; the rest is cut off
+
 // logLine is one line of that log. A request has one when it is sent to the ledger, and one when it is answered.
 type logLine struct {
 	Time        time.Time `json:"time"`
 	Request     uint64    `json:"request"` // counted from the gateway's start
 	Token       string    `json:"token"`
-	Key         *uint32   `json:"key,omitempty"` // none if the token has a profile of its own, which was not opened
+	Person      string    `json:"person,omitempty"`     // the identity provider's id of the caller, whose name is then in Token
+	RequestID   string    `json:"request_id,omitempty"` // the caller's own
+	Key         *uint32   `json:"key,omitempty"`        // none if the token has a profile of its own, which was not opened
 	From        string    `json:"from"`
 	Operation   string    `json:"operation"`
 	ID          string    `json:"id,omitempty"`
@@ -33,9 +37,18 @@ type logLine struct {
 
 // beginLog starts the call's line, if it is a write at a gateway that tells its callers apart.
 func (c *call) beginLog() {
-	if c.route.writes() && c.tokenWatch.areInUse(c.began) {
-		c.line = &logLine{Request: c.loggedRequests.Add(1), Token: c.caller(), From: c.r.RemoteAddr, Operation: c.route.name}
+	if !c.route.writes() || !c.tellsCallersApart(c.began) {
+		return
 	}
+	c.line = &logLine{Request: c.loggedRequests.Add(1), Token: c.caller(), From: c.r.RemoteAddr, Operation: c.route.name}
+	id := c.r.Header.Get(requestHeader)
+	if c.line.RequestID = id[:min(len(id), maxRequestID)]; c.person != nil {
+		c.line.Person = c.person.ID
+	}
+}
+
+func (g *Gateway) tellsCallersApart(now time.Time) bool {
+	return g.Staff != nil || g.tokenWatch.areInUse(now)
 }
 
 func (c *call) log(result string) error {
@@ -54,7 +67,7 @@ func (l *logLine) text() []byte { return append(mustEncode(json.Marshal(l)), '\n
 // balancer sends no write to a gateway that is not ready.
 func (g *Gateway) canLog() bool {
 	probe := logLine{Time: time.Now().UTC(), Operation: "probe"}
-	inDoubt := g.logFile.isFailing() || !g.logFile.tried.Load() && g.tokenWatch.areInUse(probe.Time)
+	inDoubt := g.logFile.isFailing() || !g.logFile.tried.Load() && g.tellsCallersApart(probe.Time)
 	return !inDoubt || g.logFile.append(probe.text()) == nil
 }
 

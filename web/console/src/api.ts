@@ -14,6 +14,9 @@ export class Failure extends Error {
 /** Unsendable says why the browser has made no call. */
 export class Unsendable extends Error {}
 
+/** SignInFailure says why the identity provider's answer is of no use. */
+export class SignInFailure extends Error {}
+
 /**
  * session tells of a "refused" event when the gateway does not take the token, which is then forgotten,
  * and of a "written" event when the dialog of a write that was sent has closed.
@@ -36,6 +39,10 @@ async function call<Answer>(target: string, seconds: number, init: RequestInit):
     session.dispatchEvent(new Event("refused"));
   }
   position = Math.max(position, Number(response.headers.get("Tidewater-Position")));
+  return answerOf(response);
+}
+
+async function answerOf<Answer>(response: Response): Promise<Answer> {
   const body: unknown = await response.json();
   if (!response.ok) throw (body as Problem).result ? new Failure(body as Problem) : new Error("a proxy has answered");
   return body as Answer;
@@ -58,4 +65,10 @@ export function filesOf(body: object): NamedFile[] {
 /** post leaves time for a large document to arrive. ref is the write's Idempotency-Key. */
 export function post<Answer>(path: string, body: object, ref?: string): Promise<Answer> {
   return call(`v1/${path}`, filesOf(body).length > 0 ? 90 : 30, { method: "POST", body: JSON.stringify(body), headers: ref ? { "Idempotency-Key": ref } : {} });
+}
+
+/** askOfSignIn calls an endpoint that needs no token. */
+export async function askOfSignIn<Answer>(path: string, body?: object): Promise<Answer> {
+  const sending = body && { method: "POST", body: JSON.stringify(body), headers: { "Content-Type": "application/json" } };
+  return answerOf(await fetch(`sign-in${path}`, { ...sending, signal: AbortSignal.timeout(30_000) }));
 }

@@ -1,6 +1,6 @@
 // The parts that pages are made of. A string only ever becomes a text node or an attribute's value, and
 // the gateway's content security policy forbids the ways to make markup of one.
-import { Failure, Unsendable } from "./api";
+import { Failure, SignInFailure, Unsendable } from "./api";
 import { inOrder, sentence } from "./words";
 
 export type Content = Node | string | false | null | undefined | Content[];
@@ -87,6 +87,7 @@ export function table<Row>(rows: Row[], columns: Column<Row>[]): HTMLElement {
 /** explain shows why a call failed. labels has a form's words for the fields that the gateway may name. */
 export function explain(error: unknown, labels = new Map<string, string>()): HTMLElement {
   if (error instanceof Unsendable) return notice("bad", "Nothing was sent.", error.message);
+  if (error instanceof SignInFailure) return notice("bad", error.message);
   if (!(error instanceof Failure)) return notice("bad", "The gateway does not answer.");
   const { status, result, detail, rule, instruction } = error.problem;
   if (instruction) {

@@ -7,9 +7,10 @@ import { loadForms } from "./events";
 import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
+import { finishSignIn, goToProvider, isBackFromProvider, isProviderOffered, noteSignOut } from "./provider";
 import { reminders } from "./reminders";
 import { searchPage } from "./search";
-import { forgetToken, keepToken } from "./token";
+import { forgetToken, keepStorageSecret, keepToken } from "./token";
 import { workPage } from "./work";
 
 const pages = new Map<string, (visit: Visit) => Content>([
@@ -29,7 +30,8 @@ function header(...content: Content[]): Content {
   return h("header", "", h("div", "row", h("span", "brand", h("img", { src: "mark.svg", alt: "", width: "28", height: "28" }), "Tidewater"), content));
 }
 
-function signOut(): void {
+function signOut(about: About): void {
+  if (about.person) noteSignOut();
   forgetToken();
   location.reload();
 }
@@ -45,7 +47,7 @@ function footer(about: About): Content {
 
 function showConsole(about: About): void {
   const [nav, main] = [h("nav", ""), h("main", "stack")];
-  const who = h("div", "who row", h("strong", "", about.name), h("span", "", about.limits ? about.caller : `${about.token} token`), button("Sign out", "", signOut));
+  const who = h("div", "who row", h("strong", "", about.name), h("span", "", about.limits ? about.caller : `${about.token} token`), button("Sign out", "", () => signOut(about)));
   fill(document.body, header(nav, who), main, footer(about));
   let stay = new AbortController();
 
@@ -63,7 +65,7 @@ function showConsole(about: About): void {
   function leave(): void {
     stay.abort();
     removeEventListener("hashchange", turn);
-    showSignIn(notice("warn", "The gateway no longer takes your token."));
+    showSignIn(notice("warn", about.person ? "Your sign-in has ended. Sign in again." : "The gateway no longer takes your token."));
   }
 
   addEventListener("hashchange", turn);
@@ -81,18 +83,25 @@ function showSignIn(trouble?: Content): void {
   const help = quiet("Ask whoever runs your organisation's gateway. The token decides what you may write, approve or vote on. It is kept until you close or reload this tab.");
   fill(document.body, header(), h("main", "", h("div", "sign-in", card("", h("h1", "", "Sign in"), trouble, fields, help))));
   token.focus();
+  const viaProvider = button("Use your staff account", "primary", () => goToProvider().catch((error: unknown) => showSignIn(explain(error))));
+  void isProviderOffered().then((offered) => offered && fields.before(viaProvider));
 }
 
-async function enter(): Promise<void> {
+/** enter goes on with the token that was typed, or else with one that is on its way from the provider. */
+async function enter(fromProvider?: Promise<string>): Promise<void> {
   try {
+    if (fromProvider) keepToken(await fromProvider);
     const about = await get<About>("status/about");
+    keepStorageSecret(about.storage_key);
     await loadForms();
     showConsole(about);
   } catch (error) {
-    const wrong = error instanceof Failure && error.problem.status === 401;
+    if (fromProvider) noteSignOut(); // or the provider would send the same person back, for ever
+    const wrong = !fromProvider && error instanceof Failure && error.problem.status === 401;
     showSignIn(wrong ? notice("bad", "That is not one of this gateway's tokens.") : explain(error));
   }
 }
 
 sessionStorage.removeItem("tidewater-token"); // A tab that ran release 0.4.0 still has its token there.
-showSignIn();
+if (isBackFromProvider()) void enter(finishSignIn());
+else showSignIn();

@@ -2,7 +2,7 @@
 // a crash, the very same request can be sent again, and the ledger saves that once. IndexedDB has room for its document.
 // That outlasts a sign-out, and whoever sits at the browser can read it. So a write is encrypted under its sender's token.
 import { type About, Unsendable } from "./api";
-import { presentToken } from "./token";
+import { storageSecret } from "./token";
 
 export interface Write {
   /** id names it in the store. */
@@ -30,7 +30,7 @@ export const store = new EventTarget();
 const tellOfChange = () => store.dispatchEvent(new Event("change"));
 otherTabs.addEventListener("message", tellOfChange);
 
-export const senderOf = ({ ledger, name, caller }: About) => `${ledger} ${name} ${caller}`;
+export const senderOf = ({ ledger, name, caller, person }: About) => `${ledger} ${name} ${person ? `person ${person}` : caller}`;
 
 async function inStore<Result>(mode: IDBTransactionMode, act: (writes: IDBObjectStore) => IDBRequest<Result>): Promise<Result> {
   const database = await new Promise<IDBDatabase>((resolve, reject) => {
@@ -56,7 +56,7 @@ async function change<Result>(act: (writes: IDBObjectStore) => IDBRequest<Result
 const bytesOf = (text: string) => new TextEncoder().encode(text);
 
 async function keyOf({ id }: Label): Promise<CryptoKey> {
-  const token = presentToken();
+  const token = storageSecret();
   if (!token) throw new Error("you are signed out");
   const secret = await crypto.subtle.importKey("raw", bytesOf(token), "HKDF", false, ["deriveKey"]);
   const derivation = { name: "HKDF", hash: "SHA-256", salt: bytesOf(id), info: bytesOf("tidewater stored write") };

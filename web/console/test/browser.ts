@@ -28,13 +28,18 @@ afterEach(async () => {
   assert.deepEqual(found, []);
 });
 
-/** signIn opens a tab, by default in a browser profile of its own. */
-export async function signIn(gateway: Gateway, token = gateway.token("read"), hash = "", profile?: BrowserContext): Promise<Page> {
+/** openTab opens the console, by default in a browser profile of its own. */
+export async function openTab(gateway: Gateway, hash = "", profile?: BrowserContext): Promise<Page> {
   const page = await (profile ?? (await browser.newContext({ viewport: { width: 1200, height: 800 } }))).newPage();
   page.on("pageerror", (error) => mishaps.push(error.message));
   page.on("dialog", (dialog) => mishaps.push(`a script ran: ${dialog.message()}`));
   page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && mishaps.push(message.text()));
   await page.goto(`${gateway.url}/${hash}`);
+  return page;
+}
+
+export async function signIn(gateway: Gateway, token = gateway.token("read"), hash = "", profile?: BrowserContext): Promise<Page> {
+  const page = await openTab(gateway, hash, profile);
   tokens.set(page, token);
   await typeToken(page);
   return page;

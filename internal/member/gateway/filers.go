@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
+)
+
+// The ledger tells keys apart, and a person may reach two keys: by being in two groups, or by moving from one to the other.
+// So before a person's write is filed, the gateway saves a mark of that person in a record, and it takes no approval from a
+// person whose mark is there. The marks are on the ledger so that every gateway of the member has them, also after a restart.
+//
+// An instruction's marks are in a row of slots, each of which is written once. The slots' keys and the marks come from the salt
+// secret, so another member can neither tell who has filed nor foresee a key. A slot that it has taken all the same is passed over.
+
+const (
+	maxFilers    = 16
+	providerMark = 8 // the bytes at the start of a mark that stand for the provider
+)
+
+// filers is what the slots of one instruction say of the caller.
+type filers struct {
+	hasCaller bool
+	hasOthers bool   // a mark that cannot be compared with the caller's: it is from another provider, or has been overwritten
+	free      string // the key of the first empty slot, if there is one
+}
+
+func (c *call) markOf(instruction string) []byte {
+	provider := c.derive("provider", instruction, c.Staff.Issuer, c.Staff.ClientID, c.Staff.PersonClaim)
+	return slices.Concat(provider[:providerMark], c.derive("filer", instruction, c.person.ID)[:16])
+}
+
+func (c *call) readFilers(ctx context.Context, instruction string) (found filers, _ error) {
+	own, mark := c.Config.Client, c.markOf(instruction)
+	for slot := range maxFilers {
+		key := fmt.Sprintf("tidewater/filer/%x", c.derive("slot", instruction, fmt.Sprint(slot))[:16])
+		record, err := own.Record(ctx, client.Read{}, key)
+		switch {
+		case hasRule(err, trade.RuleNotFound):
+			found.free = key
+			return found, nil
+		case err != nil:
+			return found, withoutVerdict(err)
+		case record.Creator != own.Profile().Name:
+		case record.Events != 1 || !bytes.HasPrefix(record.Value, mark[:providerMark]):
+			found.hasOthers = true
+		case bytes.Equal(record.Value, mark):
+			found.hasCaller = true
+		}
+	}
+	return found, nil
+}
+
+// markFiler returns once the ledger has the caller's mark for an instruction.
+func (c *call) markFiler(ctx context.Context, instruction string) error {
+	for range maxFilers {
+		found, err := c.readFilers(ctx, instruction)
+		if err != nil || found.hasCaller {
+			return err
+		} else if found.free == "" {
+			break
+		}
+		_, err = c.Config.Client.Write(ctx, trade.PutRecord(found.free, 0, c.markOf(instruction), false))
+		if hasRule(err, trade.RuleNotPermitted) || hasRule(err, trade.RuleNeedsApproval) {
+			return notNow("filer-unrecorded", "nothing was filed, since the gateway cannot record who files it; its own key must be allowed record.put, with no approval: %v", err)
+		} else if !hasRule(err, trade.RuleConflict) {
+			return withoutVerdict(err)
+		}
+	}
+	return refuse(http.StatusForbidden, "filer-unrecorded", "%d people have filed this instruction, and no more can", maxFilers)
+}
+
+// markBeforeFiling sees to the mark of a person whose action renews an instruction, or may file one.
+func (c *call) markBeforeFiling(a *client.Action) error {
+	if c.person == nil {
+		return nil
+	} else if a.Op == trade.OpFileInstruction {
+		return c.markFiler(c.ctx, a.Document)
+	}
+	a.BeforeFiling = func(ctx context.Context, instruction string) error {
+		if _, err := c.Client.Instruction(ctx, client.Read{}, instruction); !hasRule(err, trade.RuleNotFound) {
+			return withoutVerdict(err) // A repeat files nothing, so whoever sends it stays free to approve.
+		}
+		return c.markFiler(ctx, instruction)
+	}
+	return nil
+}
+
+// checkSecondPerson needs an instruction that was read before the call, since only then are all of its marks saved.
+func (c *call) checkSecondPerson(a *client.Action, in *client.Instruction) error {
+	switch {
+	case c.person == nil || a.Op != trade.OpApprove:
+		return nil
+	case a.Version > in.Version: // The caller might be the one who renews it meanwhile.
+		return &client.Error{Result: client.NotNow, Rule: trade.RuleFutureVersion, Position: in.Position, Reason: fmt.Sprintf("the approval builds on version %d: %s", a.Version, in.Summary())}
+	case in.State != trade.InstructionWaiting && a.HasVersion: // It can only be refused, or be a repeat.
+		return nil
+	}
+	found, err := c.readFilers(c.ctx, in.ID)
+	switch {
+	case err != nil:
+		return err
+	case found.hasCaller:
+		return refuse(http.StatusForbidden, "same-person", "%s has filed this write, so another person must approve it", c.person.Name)
+	case found.hasOthers:
+		return refuse(http.StatusForbidden, "same-person", "the gateway cannot tell whether %s has filed this write: it was filed under other settings for sign-in, or the record of its filer has been changed", c.person.Name)
+	}
+	return nil
+}
+
+func hasRule(err error, rule string) bool {
+	cause, ok := errors.AsType[*client.Error](err)
+	return ok && cause.Rule == rule
+}
