@@ -27,7 +27,7 @@ var runnablePages = []string{
 	"docs/auditing.md",
 	"docs/back-office.md",
 	"docs/bucket.md",
-	"docs/controls.md",
+	"docs/controls.md", "docs/sign-in.md",
 	"docs/documents.md",
 	"docs/dossiers.md",
 	"docs/founding.md",
