@@ -38,6 +38,8 @@ Our first version did worse in the scenario `narrow`, where the pipes are far to
 - Clients left the leader by chance, about 20 times a run, since probes differ widely while the ledger is slow. The leader's must now take twice as long as another's, and 300 ms more.
 
 Those runs were on three crowded cores, and their worst waits vary from 1.5 to 9 s with no change of code. So the counts of moves told more than the waits did.
+As kept, one run had nine moves and a worst new write of 1.74 s. Two with all these changes turned off had eight moves each, and 1.78 and 2.44 s.
+On two cores, with the second cure but not the third, two runs of six collapsed for minutes, and in the one whose report we kept, even a bare echo took 6 s. We did not try the old client there.
 
 ## The other options
 

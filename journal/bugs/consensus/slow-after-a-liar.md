@@ -22,5 +22,6 @@ A client of the liar must then still open a connection to a far node. In the las
 
 We did not stop voters from giving way to the lost leader, or limit them to once. The liar of this scenario sends no campaign while it lies, so neither could be measured.
 
-A second node now [confirms most refusals from its own state](../../decisions/second-opinion.md), which has not closed the case. On three cores two runs gave 2.46 and 2.49 s, and one run without that change 2.28 s.
+A second node now [confirms most refusals from its own state](../../decisions/second-opinion.md), which has not closed the case. On two or three cores, runs gave 2.46, 2.49 and 2.52 s, against 2.28, 2.01, 2.29 and 2.16 s without that change and [the client's new choice of node](../../decisions/going-back.md).
+So those may cost this case 0.3 s. With only the test of a node that has been away turned off, runs gave 2.04 and 2.42 s, and with only the second opinion off, 2.29 and 2.63 s, which does not tell the cause.
 These clients have no second node near. Their latest writes are mostly the losers of races, whose rule changes to a conflict between the two nodes' answers, so that the write must still be sent again.
