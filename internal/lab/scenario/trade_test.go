@@ -20,7 +20,7 @@ import (
 func TestWholeTradeLeavesNoContentOnNodes(t *testing.T) {
 	d := newDesk(t)
 	d.script(strings.NewReplacer("$B", "shipper1/twl-2027-000117", "$C", "bank1/LC-2027-0042").Replace(`
-		bank1    1 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --expiry 2001-04-30 => has passed
+		bank1    3 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --expiry 2001-04-30 => has passed
 		bank1    0 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --nominated bank2 --confirming bank2 --expiry 2999-04-30 --tolerance 5
 		bank1    0 credit amend $C --file samples/credit.txt --expiry 2001-04-30
 		shipper2 0 credit accept $C

@@ -21,7 +21,7 @@ func TestNoCommandGivesMoneyOrTitleToTheWrongParty(t *testing.T) {
 		shipper1 1 bill issue --file amended --number owned --blank --holder bank3
 		shipper1 0 bill issue --file amended --number owned --holder bank1 --endorsee bank1`))
 	d.script(shorthand.Replace(`
-		bank1    1 credit issue --file samples/credit.txt --beneficiary shipper2 --expiry 2001-01-01 --number stale
+		bank1    3 credit issue --file samples/credit.txt --beneficiary shipper2 --expiry 2001-01-01 --number stale
 		bank1    0 $CREDIT l --nominated bank2
 		bank3    0 $CREDIT m
 		bank2    1 credit confirm bank1/l
