@@ -67,3 +67,8 @@ suffer too, and what does each candidate change gain there? The same twelve vote
 
 [Hops between regions](../decisions/hops-between-regions.md) and [a full leader](../decisions/a-full-leader.md) have the answers. Two runs with a starved generator reported wrong answers, by a fault of our script:
 the generator outlived its run, and met the next run's empty network, which had the same genesis.
+
+## The fourth question
+
+On one machine only a leader and one follower can have 8 cores each, and one follower flatters. So: after [following the load](../decisions/following-the-load.md) and the end of
+[the long tail](../decisions/the-long-tail.md), which rates do twelve voters of 8 cores hold, beside 0.5.0 on the same machines, and what stops the leader then? The same twelve voters and three generators answer this.
