@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// rushWrites uncommitted show that the leader's ordered goroutine may be what limits the rate. The peak load has a few hundred.
-const rushWrites = 1024
-
 // errands is what the ordered goroutine has to tell the desk, and has left to another goroutine. In a rush of single writes the
 // desk and its lock took a sixth of the leader's turn. At other times the wake-up would only lengthen the wait.
 type errands struct {
