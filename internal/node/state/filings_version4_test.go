@@ -36,6 +36,12 @@ func TestALeaderKnowsTheCallsThatWereFiledBeforeVersion5(t *testing.T) {
 				t.Fatalf("%+v: at the end of its turn the reading gives %v", story, err)
 			}
 		}
+		c.settle(false)
+		view := c.View()
+		if o := must(view.DryRun().Judge(c.people.Request("shipper1", never, certify(0, 2).Write()), 0)); o.Denial == nil || o.Denial.Final {
+			t.Fatalf("%+v: a dry run gives %+v", story, o)
+		}
+		view.Release()
 		for call := range calls {
 			if denial := c.submit("shipper1", certify(call, 2).Write())[0].Denial; denial == nil || denial.Rule != trade.RuleNeedsApproval {
 				t.Fatalf("%+v: the repeat of call %d meets %v", story, call, denial)

@@ -185,7 +185,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		objection = trade.CheckOnceRefused(&m.txn, w.Write)
 		m.txn.discard()
 	}
-	if objection == nil && authorized {
+	if objection == nil && authorized && !outOfOrder { // Such a write is not saved in any case, and a dry run has no view to read.
 		objection = m.checkOldFilings(turn, s.member, &w.Write)
 	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster, ofRules *rules.Denial) error {
