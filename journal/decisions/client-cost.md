@@ -58,6 +58,17 @@ It shortens no wait of a write that is signed alone. The lateness rose because t
 
 Not tried: one inversion for a run of signatures would save 3.5 µs of 48, but needs a signer of our own that handles the secret key.
 
+## In batches
+
+With 64 writes to a signature, at 40,000 to 60,000 a second on a busy machine, the generator and the SDK took 6 to 10 µs a write. The profile is flat. The sockets and sleeps take about a fifth, the generator's model an eighth,
+verifying receipts a tenth, and signing with its hashes nearly a tenth. The roofline's 0.9 µs counts little but the last two.
+
+The largest part that could go was the outbox's map of the last write on each subject, which missed the cache twice for each write, under the writer's lock. It is now a table whose places are fetched for a whole batch together.
+In three alternating profiles, `Submit` and `Settle` went from 6.3, 6.9 and 8.3% of the process to 3.9, 3.5 and 3.6%. The whole process's CPU moved by less than its noise, and so did the outbox's benchmarks.
+
+Three things were profiled and left. The client could hash with `treehash` for about 3%, but verifiers must not rest on that package. At 15,000 shared writes a second, the leader's work for its clients is mostly one read and one write
+of a socket for each packet, so only fewer packets would cut it. In batches, the store's memtable, flushes and merges take about 4, 5 and 4% of a node, and no function stands out.
+
 ## The gateway
 
 At 25,000 requests/s for 8 s, the p99 was 9.9, 7.7 and 7.9 ms, against the SDK's 7.5, 6.7 and 6.3: 1.32, 1.15 and 1.25 times. The 1.5 of before came from runs of 4 s after a warm-up of 1, which

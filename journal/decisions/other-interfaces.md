@@ -17,9 +17,14 @@ The changes were not timed apart. By the processor time, less work gives a facto
 **Reading ahead first gave a wrong answer.** If a recovery order was installed while the handler was busy, it went on to get events that the client knew to be void.
 The reader now drops what it has fetched when the order changes. `TestAFeedHandsOnNothingThatIsKnownToBeVoid` failed before that.
 
+**Later, a member's feed seemed to take as long as everyone's.** That member was in 41% of the events. On 400,000 entries and two cores its feed took 1.7 s against 2.7, and that of a member in 3.5% of them took 0.6.
+But nodes read rows to check again each entry that their index had listed, though the index is exact unless it names a stranger. They now take its word. The checked feed went from 2.3, 2.4 and 1.8 s to 1.6, 1.7 and 1.6,
+and the nodes' CPU from 2.0, 1.9 and 1.5 s to 1.2, 1.1 and 1.0, with the same output. Those were three runs of each build in a row. What is left is decoding and printing, and asking two nodes in turn.
+With `--json`, which adds each event's state, the same feed took 11.9 s, since it fetches a receipt for each earlier event that the feed lacks.
+
 ## What was left alone
 
-- A bulk issue spends 70% of its time on the receipts' files. Each is locked, synced and renamed, since it holds the salt. Its time varies threefold with the disk, in both releases.
+- A bulk issue spends 70% of its time on the receipts' files. Each is locked, synced and renamed, since it holds the salt. Its time varies threefold with the disk, in both releases. [0.6.0 stores them in rounds.](receipts-in-rounds.md)
 
 ## Beside 0.3.0
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A bulk issue with `--receipts` ran at 3,000 to 4,000 bills a second, and at about 18,000 without. Each receipt's file was locked, written, synced and renamed, and then its folder was synced.
+A bulk issue with `--receipts` ran at 3,000 to 4,000 bills a second, and at about 18,000 without them. Each receipt's file was locked, written, synced and renamed, and then its folder was synced.
 Users must get the same files, with the same safety: a name never shows part of a receipt, a bill that is reported as saved has its receipt on the disk, and no other receipt is lost.
 
 ## What the file system allows
@@ -33,3 +33,36 @@ the lock, and then that the file is still ours. That also holds beside a command
 A run over a folder that already has its receipts is therefore no quicker than before.
 
 A killed run leaves the folder `.new-batches`, which the next run removes.
+
+## Each change alone
+
+Twelve voters and the command shared the quiet machine. These are single runs of 60,000 lines that each name a file. About 2 s of each is reading, of which 1 s is the wait that shows that the last file has stopped changing.
+0.5.0 would take about 16 s, going by its runs of 30,000 and 100,000.
+
+| change | seconds | kept |
+|---|---|---|
+| links from a folder of the round's own, 16 rounds of 256 at once, `fsync` for each file | 7.7 | yes |
+| the same with `GOGC=800`; without `sync_file_range` too; or in 8 rounds of 512 | 7.0; 6.4; 5.9 | only the larger rounds |
+| the looks after the links on 8 threads, in 8 rounds of 512 | 6.5; the folder is held for 30 µs a file, against 37 to 48 | yes |
+| `syncfs` as a hint, and then `fsync` for each file | 7.1 | no |
+| `syncfs` in place of `fsync` for each file | 5.9, and 11 s in the kernel against 18 | yes |
+| items are packed where they are read | no change in the reading, 2.05 against 2.13 | yes, for the runs |
+| lines are read in runs of 32 | reading takes 9 µs a line, against 17 | yes |
+| workers take further jobs, and need no new stacks | a tenth less CPU without receipts, on two busy cores | yes |
+| a receipt's JSON is not compacted before it is indented | 3% of the command's CPU, by its profile | yes |
+| at 100,000 lines on a busier host: 256 MB more heap; 24 rounds at once | 6.9; 8.0, against 8.2 | no; the first costs a small machine too much |
+
+**`syncfs` has a price.** It also writes what other programs have left unwritten. On a busy machine the small program once took 397 µs a file for it, against 16, and a whole issue of 15,000 took 5.9 and 2.9 s, against 5.1 and 3.4 with `fsync`.
+So it is used only for rounds of 256 or more. It is also used only on ext4 and XFS, since a share or FUSE may not pass it on. Only ext4 without a journal was measured, and no power was cut: the tests check the order of the calls.
+
+## The result
+
+100,000 lines, in three alternating runs of 01f8fcb3 and db7a5842:
+
+| seconds | 0.5.0 | now | now, sealed |
+|---|---|---|---|
+| all | 25.9, 24.2, 24.0 | 6.5, 6.2, 5.9 | 7.8, 7.3, 7.0 |
+| the command's CPU | 96, 91, 90 | 36, 35, 34 | 71, 70, 67 |
+
+**That is 3.9 times, and 3.3 sealed. It misses the least goal of 5, and the target of 10.** Five times would be 4.8 s. The wait and the reading take about 2 s before anything may be sent, and the links and their looks, which go one round
+at a time, take another 3. To get further, receipts would have to be spread over several folders, which changes what users get.
