@@ -113,6 +113,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [No datagrams passed to a machine's second address](links/second-address-gets-no-datagrams.md)
 - [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
 - [A slow relay was kept](links/slow-relay-kept.md)
+- [Two relays in a row missed a needed voter](links/two-relays-miss-a-needed-voter.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
 - [A link stays on strands that a firewall has forgotten (partly fixed)](links/forgotten-strands.md)

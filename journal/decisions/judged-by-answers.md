@@ -65,6 +65,8 @@ No second trial was allowed past the onset. So a voter whose last ballast arrive
 
 The two late writes of the third run were not traced, and belong to `slow-links` until they are. No trial was made, and other writes went on, so probably a quorum was still quick, and their client stayed with a node whose own link to the leader was slow.
 
+With five voters at 500 writes a second, `lossy`, `policed` and `reroute` each kept every promise in one run. Two runs of `narrow` had no election, and worst waits of 2.27 and 0.71 s, against 1.54 s in one run of the earlier code.
+
 **Cost.** An idle follower sends ten more pings a second. A leader behind slow links loses the lead by an election, and not by a handover.
 
 ## Tests that had to change

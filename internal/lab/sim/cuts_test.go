@@ -196,6 +196,13 @@ func runWithCuts(seed uint64, trace io.Writer) Result {
 	return s.result(violation)
 }
 
+// The new leader needs a voter that neither of its neighbours reaches.
+func TestAVoterThatARelayHasMissedIsSentThoseEntriesDirectly(t *testing.T) {
+	if violation := runWithCuts(82000000, nil).Violation; violation != nil {
+		t.Error(violation)
+	}
+}
+
 // n2 gets entries through n5. If it answered, the leader would take it for a relay again, and for part of its quorum.
 func TestVoterThatHearsOnlyARelayDoesNotKeepALeaderInPlace(t *testing.T) {
 	story(t, 7, func(s *stage) {

@@ -79,6 +79,7 @@ func (r *replicator) watchRelay(p *progress) {
 		if r.missed(p) {
 			r.host.eventf("%s no longer relays: entries from position %d have not reached %s", relay.name, p.match, p.name)
 			relay.failedAt = r.clock.now
+			p.directUntil = max(p.directUntil, r.clock.now+r.timing.Heartbeat) // a commit may wait for it, and the next relay may fail too
 			r.restartAt(p, p.match)
 		}
 	case !relay.link.up || r.suspects(p, f):
