@@ -33,5 +33,6 @@ That needs no change to the links' framing, which putting heartbeats between the
 
 ## What stays open
 
-`large-writes-fill-near-lines`, which is now a script on four real nodes. Large requests cost no election there, but a write across a kill in their flood waited 7.8 and 10.2 s in two runs.
+`large-writes-fill-near-lines`, which is now a script on four real nodes. A write across a kill in a flood waited 7.8 and 10.2 s in two runs, and 11.1 s in one run of the earlier code.
+The script's large requests cost no election on either, probably because they stay well under a megabyte. So only the simulator shows the fix above.
 The likely cause, which was not traced, is that the flood then enters at followers, whose acks wait behind the megabytes that they forward.
