@@ -39,7 +39,7 @@ type actionLedger interface {
 	isSaved(ctx context.Context, e *trade.Event) (bool, error)
 	mayHaveOldFilings(ctx context.Context) bool
 	referredTo(ctx context.Context, row []byte) (*Event, error)
-	savedUnder(ctx context.Context, ref string) (*Event, error)
+	SavedUnder(ctx context.Context, ref string) (*Event, error)
 }
 
 func (*wholeCall) actions(c *Client) actionSaver {

@@ -106,8 +106,8 @@ func unread(a *Action, err error) error {
 	return err
 }
 
-// savedUnder returns the member's write that has used a reference, or nil.
-func (c *Client) savedUnder(ctx context.Context, ref string) (*Event, error) {
+// SavedUnder returns the member's write that has used a reference, or nil.
+func (c *Client) SavedUnder(ctx context.Context, ref string) (*Event, error) {
 	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, ref))
 	if err != nil || rows.Values[0] == nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (c *Client) provedEvent(ctx context.Context, call protocol.Receipt) (*Event
 
 // eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.
 func (s actionSaver) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
-	saved, err := s.ledger.savedUnder(ctx, e.Ref)
+	saved, err := s.ledger.SavedUnder(ctx, e.Ref)
 	if saved == nil {
 		return first, false, err
 	}

@@ -27,7 +27,7 @@ func (*Unsigned) Error() string {
 
 // draft returns the write's first receipt if it has been saved, so that a change of several steps can go on, and otherwise Unsigned.
 func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
-	if earlier, err := c.savedUnder(ctx, w.Ref); c.stranded != nil && hasRule(err, RuleForbidden) {
+	if earlier, err := c.SavedUnder(ctx, w.Ref); c.stranded != nil && hasRule(err, RuleForbidden) {
 		return nil, c.draftUnseen(w)
 	} else if err != nil {
 		return nil, err

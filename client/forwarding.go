@@ -49,7 +49,7 @@ func (s actionSaver) fillBillsOf(ctx context.Context, e *trade.Event, d *trade.D
 		return s.fitVersion(ctx, e)
 	}
 	// A repeat must be the same write, though the bills have moved on.
-	first, err := s.ledger.savedUnder(ctx, e.Ref)
+	first, err := s.ledger.SavedUnder(ctx, e.Ref)
 	if first != nil && first.Details.Op == e.Op && first.Details.Document == e.Document && first.Details.Drawing == e.Drawing && !e.WithoutBills {
 		e.Bills, e.Payees = first.Details.Bills, first.Details.Payees
 		return nil

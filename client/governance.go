@@ -52,7 +52,7 @@ func (c *Client) proposal(ctx context.Context, read Read, id string, l *lapses) 
 
 // ProposalUnder reads the proposal that the member has made under a reference. It returns nil if there is none.
 func (c *Client) ProposalUnder(ctx context.Context, ref string) (*Proposal, error) {
-	saved, err := c.savedUnder(ctx, ref)
+	saved, err := c.SavedUnder(ctx, ref)
 	if saved == nil || saved.Write.Op != governance.OpPropose {
 		return nil, err
 	}
@@ -188,7 +188,7 @@ func (c *Client) addKey(ctx context.Context, key sig.Signer) (*Saved, error) {
 	if unusable == nil {
 		return c.Write(ctx, governance.AddKey(proved))
 	}
-	first, err := c.savedUnder(ctx, governance.AddKey(governance.NewKey{Public: key.Public()}).Ref)
+	first, err := c.SavedUnder(ctx, governance.AddKey(governance.NewKey{Public: key.Public()}).Ref)
 	if err != nil {
 		return nil, err
 	} else if first == nil {

@@ -832,6 +832,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [A gateway that could not open its log of writes was ready](back-office/ready-without-write-log.md)
 - [A renewed certificate that could not be loaded was passed over in silence](back-office/bad-renewal-is-silent.md)
 - [A node that left its owner's Prometheus targets raised no alert](back-office/vanished-node-no-alert.md)
+- [Under staff sign-in, a filer could approve in two ways](back-office/filer-approves-own-write.md)
 
 ## Lab
 

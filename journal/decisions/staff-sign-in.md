@@ -26,8 +26,8 @@ go-oidc verifies a token, and x/oauth2 redeems the code. The caller then becomes
 | Save a mark in a record before the filing. | Chosen. It costs a person's filing two reads and a write, and an approval two reads. Other writes cost nothing more. |
 
 The mark comes first, so a crash between the two writes leaves a mark with no filing, which only keeps that person from approving. An approval reads the instruction before the marks, and may not name a later version, so it cannot overtake its own sender's renewal.
-Records share one space of keys, so a key made of the instruction's id alone would let a rival take it first. The keys therefore come from the salt secret. A dishonest node sees a key when it is read, and could race for all 16 slots of an instruction; staff then cannot file that write, but a named token can.
-A gateway with another salt secret finds no marks, and cannot tell that from a filing by a system. That limit is in the manual.
+Records share one space of keys, so a key made of the instruction's id alone would let a rival take it first. The keys first came from the salt secret, and [a gateway with another secret then found no marks](../bugs/back-office/filer-approves-own-write.md).
+Now a mark is found by its write's reference, which belongs to the member, and its record has a random key.
 
 ## Alerts
 

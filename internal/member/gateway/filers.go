@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,19 +18,20 @@ import (
 // So before a person's write is filed, the gateway saves a mark of that person in a record, and it takes no approval from a
 // person whose mark is there. The marks are on the ledger so that every gateway of the member has them, also after a restart.
 //
-// An instruction's marks are in a row of slots, each of which is written once. The slots' keys and the marks come from the salt
-// secret, so another member can neither tell who has filed nor foresee a key. A slot that it has taken all the same is passed over.
+// An instruction's marks are saved under a row of references, which only this member can use, and each only once. Those come from
+// the instruction alone, so a gateway finds every mark, even one that it cannot compare. The marks come from the salt secret, so
+// another member cannot tell who has filed.
 
 const (
 	maxFilers    = 16
-	providerMark = 8 // the bytes at the start of a mark that stand for the provider
+	providerMark = 8 // the bytes at the start of a mark that stand for the provider and the salt secret
 )
 
-// filers is what the slots of one instruction say of the caller.
+// filers is what the marks of one instruction say of the caller.
 type filers struct {
 	hasCaller bool
-	hasOthers bool   // a mark that cannot be compared with the caller's: it is from another provider, or has been overwritten
-	free      string // the key of the first empty slot, if there is one
+	hasOthers bool   // a mark that cannot be compared with the caller's: it is from another provider or salt secret
+	free      string // the first unused reference, if there is one
 }
 
 func (c *call) markOf(instruction string) []byte {
@@ -37,20 +40,19 @@ func (c *call) markOf(instruction string) []byte {
 }
 
 func (c *call) readFilers(ctx context.Context, instruction string) (found filers, _ error) {
-	own, mark := c.Config.Client, c.markOf(instruction)
+	mark, row := c.markOf(instruction), sha256.Sum256([]byte(instruction))
 	for slot := range maxFilers {
-		key := fmt.Sprintf("tidewater/filer/%x", c.derive("slot", instruction, fmt.Sprint(slot))[:16])
-		record, err := own.Record(ctx, client.Read{}, key)
+		ref := fmt.Sprintf("tidewater-filer/%x/%d", row[:16], slot)
+		saved, err := c.Config.Client.SavedUnder(ctx, ref)
 		switch {
-		case hasRule(err, trade.RuleNotFound):
-			found.free = key
-			return found, nil
 		case err != nil:
 			return found, withoutVerdict(err)
-		case record.Creator != own.Profile().Name:
-		case record.Events != 1 || !bytes.HasPrefix(record.Value, mark[:providerMark]):
+		case saved == nil:
+			found.free = ref
+			return found, nil
+		case !bytes.HasPrefix(saved.Details.Value, mark[:providerMark]):
 			found.hasOthers = true
-		case bytes.Equal(record.Value, mark):
+		case bytes.Equal(saved.Details.Value, mark):
 			found.hasCaller = true
 		}
 	}
@@ -66,7 +68,8 @@ func (c *call) markFiler(ctx context.Context, instruction string) error {
 		} else if found.free == "" {
 			break
 		}
-		_, err = c.Config.Client.Write(ctx, trade.PutRecord(found.free, 0, c.markOf(instruction), false))
+		key := "tidewater/filer/" + rand.Text() // which no other member can foresee, and take first
+		_, err = c.Config.Client.Write(ctx, trade.AppendRecord(key, found.free, c.markOf(instruction), false))
 		if hasRule(err, trade.RuleNotPermitted) || hasRule(err, trade.RuleNeedsApproval) {
 			return notNow("filer-unrecorded", "nothing was filed, since the gateway cannot record who files it; its own key must be allowed record.put, with no approval: %v", err)
 		} else if !hasRule(err, trade.RuleConflict) {
@@ -81,7 +84,11 @@ func (c *call) markBeforeFiling(a *client.Action) error {
 	if c.person == nil {
 		return nil
 	} else if a.Op == trade.OpFileInstruction {
-		return c.markFiler(c.ctx, a.Document)
+		id, err := trade.NormalizeID(a.Document) // as an approval looks for it
+		if err != nil {
+			return malformed("%v", err)
+		}
+		return c.markFiler(c.ctx, id)
 	}
 	a.BeforeFiling = func(ctx context.Context, instruction string) error {
 		if _, err := c.Client.Instruction(ctx, client.Read{}, instruction); !hasRule(err, trade.RuleNotFound) {
@@ -109,7 +116,7 @@ func (c *call) checkSecondPerson(a *client.Action, in *client.Instruction) error
 	case found.hasCaller:
 		return refuse(http.StatusForbidden, "same-person", "%s has filed this write, so another person must approve it", c.person.Name)
 	case found.hasOthers:
-		return refuse(http.StatusForbidden, "same-person", "the gateway cannot tell whether %s has filed this write: it was filed under other settings for sign-in, or the record of its filer has been changed", c.person.Name)
+		return refuse(http.StatusForbidden, "same-person", "the gateway cannot tell whether %s has filed this write: it was filed under other settings for sign-in, or at a gateway with another salt secret", c.person.Name)
 	}
 	return nil
 }

@@ -46,7 +46,8 @@ export class Network {
 
   async gateway(member: string, ...flags: string[]): Promise<Gateway> {
     const listen = flags.includes("--listen") ? [] : ["--listen", "127.0.0.1:0"];
-    const args = ["gateway", "--as", this.path("members", member), ...listen, "--json", ...flags];
+    const as = flags.includes("--as") ? [] : ["--as", this.path("members", member)];
+    const args = ["gateway", ...as, ...listen, "--json", ...flags];
     const child = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     this.gateways.push(child);
     const [line] = await once(createInterface(child.stdout), "line", { signal: AbortSignal.timeout(30_000) });

@@ -162,11 +162,38 @@ test("no gateway takes an approval from the filer: after a restart, a move to th
   assert.equal(holder("shipper1/OWN"), "bank1");
 });
 
+test("a renewal counts as a filing, however its id is spelt", async () => {
+  const [both, alice, bob] = await Promise.all([tokenOf("both"), tokenOf("alice"), tokenOf("bob")]);
+  const id = await file(alice, "PASTED");
+  assert.equal(await outcome(first, bob, "instructions/cancel", { id, version: 1 }), "ok");
+  assert.equal(await outcome(first, both, "instructions/renew", { id: ` ${id}\n`, version: 2 }), "ok");
+  for (const spelt of [id, `${id} `]) assert.equal(await approve(second, both, spelt, 3), "403 same-person");
+  assert.equal(await approve(second, bob, id, 3), "ok");
+});
+
+test("a gateway with another salt secret takes no approval from the filer", async () => {
+  const home = join(network.dir, "resalted");
+  network.as("bank1", "member", "key", "add", home);
+  const profile = JSON.parse(readFileSync(join(home, "profile.json"), "utf8")) as object;
+  writeFileSync(join(home, "profile.json"), JSON.stringify({ ...profile, salt_secret: btoa("another secret, also of 32 bytes") }));
+  network.as("bank1", "member", "key", "limit", "4", "--writes", "record");
+  const odd = await start("odd", {}, "--as", home);
+  const [both, bob] = await Promise.all([tokenOf("both"), tokenOf("bob")]);
+
+  const here = await file(both, "SALT-HERE");
+  assert.equal(await approve(odd, both, here), "403 same-person");
+  const there = (await api(odd, both, "bills/transfer", { id: issue("SALT-THERE"), version: 1, to: "bank2" })).instruction;
+  for (const gateway of [first, odd]) assert.equal(await approve(gateway, both, there), "403 same-person");
+  assert.equal(await approve(first, bob, here), "ok");
+  assert.equal(await approve(odd, bob, there), "ok");
+  assert.equal(await approve(odd, both, await file(first.token("write"), "SALT-SYSTEM")), "ok");
+});
+
 test("a filer who overwrites the record of the filing still cannot approve", async () => {
   const both = await tokenOf("both");
   const id = await file(both, "OVERWRITTEN");
   const feed = JSON.stringify(await api(first, both, "feed?from=0&limit=1000"));
-  const record = feed.match(/tidewater\/filer\/[0-9a-f]+/g)!.at(-1);
+  const record = feed.match(/tidewater\/filer\/\w+/g)!.at(-1);
   assert.equal(await outcome(first, both, "records/put", { id: record, version: 1, value: "eA==" }), "ok");
   assert.equal(await approve(first, both, id), "403 same-person");
 });
