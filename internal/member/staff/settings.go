@@ -18,7 +18,10 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-const maxSecretFile = 4096
+const (
+	maxSecretFile = 4096
+	discoveryPath = "/.well-known/openid-configuration"
+)
 
 // Settings is the file that a gateway gets with --sign-in.
 type Settings struct {
@@ -59,10 +62,16 @@ func (s *Settings) complete(dir string) error {
 	if err := checkAddress(s.Issuer); err != nil {
 		return fmt.Errorf(`"issuer": %w`, err)
 	}
+	if strings.ContainsAny(s.Issuer, "?#") || strings.HasSuffix(s.Issuer, discoveryPath) {
+		return fmt.Errorf(`"issuer" has no query or fragment, and ends before %s`, discoveryPath)
+	}
 	if s.ClientID == "" || len(s.Groups) == 0 {
 		return errors.New(`it needs a "client_id", and at least one of the provider's "groups"`)
 	}
 	s.PersonClaim, s.NameClaim, s.GroupsClaim = cmp.Or(s.PersonClaim, "sub"), cmp.Or(s.NameClaim, "email"), cmp.Or(s.GroupsClaim, "groups")
+	if s.PersonClaim == s.GroupsClaim {
+		return errors.New(`"person_claim" must differ from "groups_claim", or whoever changes groups would become another person`)
+	}
 	if s.Scopes == nil {
 		s.Scopes = []string{"email"}
 	}

@@ -298,6 +298,9 @@ test("while the provider is down, those who are signed in go on, and the others 
 test("settings that cannot be right stop the start", () => {
   const wrong = {
     "not an https address": { issuer: "ftp://127.0.0.1" },
+    "no query": { issuer: `${provider.issuer}?tenant=1` },
+    "ends before": { issuer: `${provider.issuer}/.well-known/openid-configuration` },
+    "another person": { person_claim: "groups" },
     "at least one": { groups: [] },
     "goes with no other right": { groups: [{ group: "board", governs: true, writes: ["all"] }] },
     "a name of its own": { groups: [{ group: "a" }, { group: "a" }] },
