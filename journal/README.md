@@ -283,6 +283,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The trade and the screens of 0.6.0, used as a bank would](checks/trade-and-screens-of-0.6.0.md) | four finds, in `return`, `reimburse`, MT707 files and a succession |
 | [The construction of sealing, reviewed](checks/sealing-reviewed.md) | The primitives held. Six findings, in old seeds, restated payees and what voters no longer compare. |
 | [Sealing and the book, used as a bank would](checks/sealing-and-the-book-tested.md) | five finds, among them a twin that is paid for, a reference saved twice, and a filing in the clear |
+| [Staff sign-in, used as a bank would](checks/staff-sign-in-tested.md) | two ways for a filer to approve, and three wrong settings that started; all fixed |
 
 ## Measurements
 
