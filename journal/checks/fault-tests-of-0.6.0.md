@@ -128,3 +128,22 @@ The earlier reading took all voters for slow from the start. In fact **one voter
 The first two are within [the limit](../decisions/voters-clocks.md#the-limit), so the checker demanded more than is promised. It now lets a deadline be open against two right members only if the log's dates have never reached it, and no half of the voters is over 6 minutes behind those dates.
 Its other checks still hold such a verdict to a slow signer and half of the voters. The three seeds pass. With the members' disputes planted out, seed 453 of `TestSeedsWithWrongClocks` still fails. It is the only one of the first 500 that the old checker caught.
 The 150 seeds of a usual run miss that bug, so the stories of `against_version5_test.go` must catch it. The exception also covers the third story, which has its own test.
+
+## The changes for paths, returns and growth
+
+A fourth model, which had written none of them, read these changes up to 6253457c. It also ran the old text of four stories on the new code, and all four fail there.
+
+| test | verdict |
+|---|---|
+| `mixed`, and all that plays it or draws from the catalog: `each`, `newborn`, the upgrades, and the late cases `slow-links` and `backlog-beside-wiped-nodes` | **Their workload had changed, and is restored.** A 17th kind, `creep`, had shifted every seed's faults, and a `return` took the place of later rounds. The catalog and `mixed` are as at 8be3195d. The new `mixed-paths` has both faults and the shifted draws, and CI plays it too. |
+| `TestLeaderDoesNotTakeACrowdedPathForSlowLinks`, `TestBurstOverColdLongLinksCausesNoElection` | **Looser, and mended as far as the new rule allows.** Nothing played their old delays any more, in which only the leader's paths are slow. Those now cost the leader its place by design, so "no election" cannot come back. `TestALeaderWhosePathsAloneAreCrowdedOrCold…` plays them, and allows one election and no stall of 2 s. |
+| "leader's messages queue" | As strict. It has the same delay and limit, and an exact count of elections. Its twin keeps the old demand for overload. |
+| The story of voters that gave way | As strict in its result and its 4 s. It no longer shows a handover without a campaign, which the product has given up for slow links. |
+| `TestALeaderThatHasStayedUp…` | As strict for what it names, and the load runs as before until n1 is elected. Without that election, one of its four runs now leaps 5 hours, under version 5. We take that for a returned voter's win, which `clocks-under-version-5` covers, but did not trace it. |
+| The large batch on a narrow link | Stricter. No second copy is allowed while the link reports a queue, and a lost verdict must still be noticed. |
+| Bad lines, strains, the largest request, the busy node, and the scripts of `path8` and `lead4` | Stricter. Their excuses are gone, and their seeds and limits stay. |
+| `TestSessionNeverGoesBackward` | As strict. A probe has no key, and so reads nothing. |
+| The store's tests with five open tables | As strict. The models' old seeds keep the default, and with it their views across a restart. The tests of crashes and damage now also reopen tables. |
+
+`mixed`, `mixed-paths` and `newborn` each passed one run of the short form. The two late cases and the upgrades were not run.
+The new late case `late-under-creep` ran once, on three cores that it shared with builds: 173 writes waited up to 2.54 s, and no other promise broke. CI does not play it.

@@ -30,6 +30,7 @@ type faultKind struct {
 	losesDisk bool
 }
 
+// catalog must keep its length and order, which decide what each seed plays. A new kind gets a scenario of its own.
 var catalog = []faultKind{
 	{name: "kill", strike: func(b blow) { b.outage(b.kill) }},
 	{name: "restart", strike: func(b blow) { b.outage(func(name string) error { return b.Stop(name) }) }},
@@ -49,8 +50,9 @@ var catalog = []faultKind{
 	}},
 	{name: "loss", strike: func(b blow) { b.impairBoth(proxy.Condition{Loss: 0.3 * b.random.Float64()}) }},
 	{name: "reset", strike: blow.reset},
-	{name: "creep", strike: blow.creep},
 }
+
+var creepKind = faultKind{name: "creep", strike: blow.creep}
 
 var cut, clean = proxy.Condition{Cut: true}, proxy.Condition{}
 

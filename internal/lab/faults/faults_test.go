@@ -40,7 +40,7 @@ func TestShortForm(t *testing.T) {
 		strands  bool // no datagrams pass
 	}{
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
-		{scenario: "mixed", duration: 20 * time.Second},
+		{scenario: "mixed", duration: 20 * time.Second}, {scenario: "mixed-paths", duration: 20 * time.Second},
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "starve"}, {scenario: "rot"}, {scenario: "each", office: true},
 		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"}, {scenario: "bad-buckets"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},

@@ -55,6 +55,9 @@ func lateCases() []lateCase {
 		{issue: "slow-links", worst: 20 * second, config: Config{
 			Config: load.Config{Seed: 430028, Rate: 3000, Regions: 80 * time.Millisecond}, Scenario: "mixed", Voters: 5, Duration: 150 * second,
 		}},
+		{issue: "late-under-creep", worst: 10 * second, config: Config{
+			Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6,
+		}},
 		// On 12 cores.
 		{issue: "backlog-beside-wiped-nodes", worst: 10 * second, config: Config{
 			Config: load.Config{Seed: 9, Rate: 1000, Batch: 8}, Scenario: "mixed", Voters: 12, Duration: 90 * second, Map: threeRegions(),

@@ -87,6 +87,8 @@ var scenarios = map[string]scenario{
 	"narrow":       {round: narrow, packets: true},
 	"policed":      {round: policed, packets: true},
 	"cut-off":      {round: cutOff, packets: true},
+	"creep":        {round: creeping},
+	"mixed-paths":  {round: mixedPaths},
 	"reroute":      {round: reroute},
 	"return":       {round: returning},
 	"flood":        {round: flood},
@@ -124,8 +126,20 @@ func sales(l *local, round int) {
 }
 
 // mixed strikes up to three faults that overlap, often during a vote.
-func mixed(l *local, round int) {
+func mixed(l *local, round int) { mix(l, round, catalog) }
+
+// mixedPaths is mixed with delays that creep, and regions that return.
+func mixedPaths(l *local, round int) {
 	l.sometimesReturn(round)
+	mix(l, round, append(slices.Clip(catalog), creepKind))
+}
+
+// creeping strikes the leader with creep, and in every other round one more voter.
+func creeping(l *local, round int) {
+	l.aim(creepKind, between(l.draw, outlast, 8*time.Second), l.lineUp(true)[:min(1+round%2, l.minority())])()
+}
+
+func mix(l *local, round int, kinds []faultKind) {
 	switch l.draw.IntN(20) {
 	case 0:
 		blackout(l, round)
@@ -156,7 +170,7 @@ func mixed(l *local, round int) {
 		if len(victims) == 0 {
 			break
 		}
-		kind, count := catalog[l.draw.IntN(len(catalog))], 1+l.draw.IntN(len(victims))
+		kind, count := kinds[l.draw.IntN(len(kinds))], 1+l.draw.IntN(len(victims))
 		if kind.losesDisk {
 			count = min(count, disksToLose)
 			disksToLose -= count

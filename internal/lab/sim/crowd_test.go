@@ -50,6 +50,41 @@ func TestLeaderDoesNotTakeACrowdedPathForSlowLinks(t *testing.T) {
 	}, sevenMachines)
 }
 
+// If only the leader's paths are slow, another voter may do better. But the lead moves once at most, and writes go on.
+func TestALeaderWhosePathsAloneAreCrowdedOrColdCostsOneElectionAtMost(t *testing.T) {
+	far := []int{2, 3, 5, 6}
+	for name, slow := range map[string]func(s *stage){
+		"crowded": func(s *stage) {
+			s.narrowTo(replica.Width{Room: wide.Room, Rate: wide.Rate, Crowded: true}, far...)
+			for range 2 {
+				for _, n := range far {
+					s.distance[n-1][0] += 125 * ms
+				}
+				s.runFor(50 * ms)
+			}
+		},
+		"cold": func(s *stage) {
+			for range 5 {
+				for _, n := range far {
+					s.distance[0][n-1] += 250 * ms
+				}
+				s.runFor(100 * ms)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 7, func(s *stage) {
+				threeRegions(s, 180*ms)
+				elections, longestWait := s.counts["elections"], s.load(50*ms)
+				slow(s)
+				s.runFor(10 * time.Second)
+				s.expect(s.counts["elections"] <= elections+1, "%d elections", s.counts["elections"]-elections)
+				s.expect(longestWait() < promisedWait, "a write waited %v", longestWait())
+			}, sevenMachines)
+		})
+	}
+}
+
 func TestLeaderKeepsTheQueueInItsLinksShort(t *testing.T) {
 	steadyRelay(t, func(s *stage) {
 		const rate = 1_000_000
