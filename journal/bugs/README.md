@@ -631,6 +631,7 @@ Bills, credits, documents and bulk issue.
 - [Three ways to a wrong share through a SWIFT message](trade/swift-messages-gave-wrong-shares.md)
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 - [The first form of sealing trusted old seeds and false payees](trade/sealing-trusted-too-much.md)
+- [Sealing leaves three gaps (open)](trade/sealing-leaves-three-gaps.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
 - [A member's first filing of a presentation stopped followers](trade/a-first-filing-stopped-followers.md)
 

@@ -39,6 +39,7 @@ The margin leaked, since old samples outlived it, and one calm moment at either 
 
 **What it does not cure.** One core still cannot carry so many voters: they had two to five leaders with or without it. Behind the fault suite's proxy on the same core, 17 voters elected nobody with the margin, and that was not run again.
 The proxy's delay is part of the path, as far as a node can tell. The cases in the table above have not been run again either.
+This known issue has no test: it needs 25 starved processes for most of a minute, and what they do depends on the host.
 
 **Cost.** Behind a proxy, a long link of a starved node stays one connection for longer. `TestAStarvedProcessTakesNoLinkForLong` has the rule.
 

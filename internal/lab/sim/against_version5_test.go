@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
-// In these stories version 5 gives no wrong verdict, so version 6 must give none.
+// In these stories version 5 gives no wrong verdict, so version 6 must give none, but for a known bug.
 
 // writeAfterAnOutage leaves right dates in the log, and ledger time held before the outage.
 func (s *stage) writeAfterAnOutage(gateways []gateway) {
@@ -145,19 +147,39 @@ func TestOneSlowMemberHoldsALapseBackOnlyForAWhile(t *testing.T) {
 // n1 is slow, and n3 dies before it has signed a reading, so the log gets no right date. But the others have heard n3's clock.
 func TestVotersFallBackFromATimeThatNoClockEntryHas(t *testing.T) {
 	storyFromGenesis(t, 3, func(s *stage) {
-		s.gateways = guests(2, gap)
-		s.machine(2).skew, s.machine(3).skew = gap, gap
-		for n := 1; n <= 3; n++ {
-			s.restart(n)
-		}
-		s.runFor(100 * ms)
-		s.elect(1)
-		s.kill(3)
-		s.free = true
-		s.expect(s.writesWithin(promisedWait), "a write commits")
-		s.runFor(3 * time.Second)
+		hearRightClocksAndSignNone(s)
 		s.setClocks(0)
 		s.runFor(3 * time.Second)
 		s.expectVerdict(gap/2, 0, isUndecided)
 	})
+}
+
+func TestVotersRestartAsTheyFallBackFromATimeThatNoClockEntryHas(t *testing.T) {
+	storyFromGenesis(t, 3, func(s *stage) {
+		hearRightClocksAndSignNone(s)
+		s.setClocks(0)
+		s.restart(1, 2)
+		s.runFor(3 * time.Second)
+		known.Bug(t, "restart-in-a-fall-back", func() error {
+			if s.verdictOn(gap/2, 0) == isOpen {
+				return known.Symptom("a slow signer can use a deadline that passed hours ago, against two right members")
+			}
+			return nil
+		})
+	})
+}
+
+// hearRightClocksAndSignNone leaves the log with slow dates alone, although two right clocks have been heard.
+func hearRightClocksAndSignNone(s *stage) {
+	s.gateways = guests(2, gap)
+	s.machine(2).skew, s.machine(3).skew = gap, gap
+	for n := 1; n <= 3; n++ {
+		s.restart(n)
+	}
+	s.runFor(100 * ms)
+	s.elect(1)
+	s.kill(3)
+	s.free = true
+	s.expect(s.writesWithin(promisedWait), "a write commits")
+	s.runFor(3 * time.Second)
 }

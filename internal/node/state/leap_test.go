@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -23,7 +24,7 @@ func (c *chain) leap(by time.Duration) {
 }
 
 // revivedCopy lets a request expire in a leap, undoes that, and returns what the request meets once the true time has come near its expiry.
-func revivedCopy(t *testing.T, extras entry.Extras) *rules.Denial {
+func revivedCopy(t *testing.T, extras entry.Extras, forgeries ...func(*entry.Request)) *rules.Denial {
 	c := newChain(t, nil)
 	c.leap(leapLength)
 	stray := c.requestWith("shipper1", c.now.Add(30*time.Second), extras, issue(1, "bank1"))
@@ -31,6 +32,9 @@ func revivedCopy(t *testing.T, extras entry.Extras) *rules.Denial {
 	c.pass(governance.Action{ResetTime: true})
 	c.setClocks(false, 0)
 	c.setClocks(false, leapLength)
+	for _, forge := range forgeries {
+		forge(stray)
+	}
 	return c.build(c.PrepareRequest(stray))[0].Denial
 }
 
@@ -44,6 +48,15 @@ func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
 	if denial := revivedCopy(t, entry.Extras{}); denial != errUnnumbered {
 		t.Errorf("a request without a number meets %v", denial)
 	}
+}
+
+func TestNoNodeCanRenumberACopyThatHasExpired(t *testing.T) {
+	known.Bug(t, "expired-copy-renumbered", func() error {
+		if revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 7}}, func(q *entry.Request) { q.Serial.Number += 1 << 52 }) == nil {
+			return known.Symptom("the copy is saved under a number that its client never gave it")
+		}
+		return nil
+	})
 }
 
 func TestNoDeadlineRunsFromALeaptDate(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Rejected.** To count the log's highest `high`. In a bare majority one voter of three sets that, or two of twelve. Their owners could sign a reading centuries ahead, and then dispute every deadline for good.
 
-**What is left.** The time is in memory. A leader that has restarted since, or that never heard half of the voters' right clocks, still gives the wrong verdict. After such a restart 0.5.0 is right. That is part of the limit `signer-and-voters-wrong-together`.
+**What is left.** The time is in memory. A leader that has restarted since, or that never heard half of the voters' right clocks, still gives the wrong verdict. After such a restart 0.5.0 is right, so a fix exists, and that is the bug `restart-in-a-fall-back`. The other case is part of the limit `signer-and-voters-wrong-together`.
 
 **Tests.** `TestVotersFallBackFromATimeThatNoClockEntryHas`, and for the rest `TestOneVoterOfABareMajorityIsSlowAfterAnOutageAndTheOtherFallsBack`.
