@@ -26,7 +26,7 @@ func describeBench(w io.Writer, report *bench.Report, reads bool) {
 	fmt.Fprintf(w, "Offered %.0f %ss/s for %g s after a warm-up of %g s; batch %d%s, %d connections, %d live bills, seed %d.\n\n",
 		report.Offered, item, report.Seconds, report.Warmup, report.Batch, onlyIf(report.Shared, " with shared signatures"),
 		report.Connections, report.LiveBills, report.Seed)
-	writeResults(w, done, []string{item + "s", "flood", "departures"}, report.Result, report.Flood, report.Departures)
+	writeResults(w, done, []string{onlyIf(report.Calls != "", report.Calls+" ") + item + "s", "flood", "departures"}, report.Result, report.Flood, report.Departures)
 	fmt.Fprintf(w, "\nThe waits include the generator's own lateness, p99 %.2f ms.", report.LateP99)
 	if report.Refused > 0 {
 		fmt.Fprint(w, " The refused writes lost planned races.")

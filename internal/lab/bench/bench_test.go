@@ -60,3 +60,29 @@ func TestEveryKindOfLoadIsAnsweredRightly(t *testing.T) {
 		t.Errorf("a ledger that differs from the model passed: %+v, %v", report, err)
 	}
 }
+
+func TestCallsAreAnsweredRightlyClearAndSealed(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	config := bench.Config{Rate: 400, Duration: 500 * time.Millisecond, Timeout: time.Minute, Batch: 1, Connections: 3, Live: 50, Handovers: 0.5, Progress: t.Logf}
+	members := []string{"shipper1", "bank1", "bank2"}
+	for _, member := range members {
+		config.Profiles = append(config.Profiles, network.Profile(member))
+	}
+	run := func(fitting, other string) {
+		config.Calls = fitting
+		if report, err := bench.Run(t.Context(), config); err != nil || report.Saved != 200 || report.Wrong > 0 {
+			t.Errorf("%s calls: %+v, %v", fitting, report, err)
+		}
+		config.Calls = other
+		if _, err := bench.Run(t.Context(), config); err == nil {
+			t.Errorf("%s calls were timed on a network of %s bills", other, fitting)
+		}
+	}
+	run(bench.ClearCalls, bench.SealedCalls)
+	for _, member := range members {
+		if _, _, err := localnettest.Client(t, network, member).Seal(t.Context(), client.SealingChange{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run(bench.SealedCalls, bench.ClearCalls)
+}

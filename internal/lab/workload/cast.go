@@ -93,3 +93,9 @@ func (z *zipf) pick(random uint64) uint8 {
 
 // IsCarrier tells whether a member issues bills.
 func (c *Cast) IsCarrier(member int) bool { return c.classes[member] == governance.Shipper }
+
+// Carrier returns the shipper that a random number draws.
+func (c *Cast) Carrier(random uint64) int { return int(c.carriers.pick(random)) }
+
+// Bank returns the bank that a random number draws.
+func (c *Cast) Bank(random uint64) int { return int(c.banks.pick(random)) }
