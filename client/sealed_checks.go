@@ -136,8 +136,10 @@ func (k *actionKeys) vet(view sealing.View, e *trade.Event, state checkedState) 
 			unread = err
 		}
 	}
-	if _, readable := view.Event(*e); !readable && e.Approval != nil {
-		unread = unreadable(trade.KindOf(e.Op), e.Document, "the write that was filed on")
+	if e.Approval != nil {
+		if _, readable := view.Event(*e); !readable {
+			unread = unreadable(trade.KindOf(e.Op), e.Document, "the write that was filed on")
+		}
 	}
 	var credit trade.Credit
 	knowsPayee := false

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -147,6 +148,9 @@ func (c *caller) readBack(bills []namedBill) (wrong int, _ error) {
 	for i, want := range bills {
 		reads.Go(func() error {
 			got, err := c.clients[want.holder].Bill(c.calls, client.Read{}, want.id)
+			for isFillingBook(err) && c.ctx.Err() == nil {
+				got, err = c.clients[want.holder].Bill(c.calls, client.Read{}, want.id)
+			}
 			if err != nil && client.ResultOf(err) != client.Refused {
 				return err
 			}
@@ -159,4 +163,10 @@ func (c *caller) readBack(bills []namedBill) (wrong int, _ error) {
 	}
 	err := reads.Wait()
 	return len(slices.DeleteFunc(differs, func(d bool) bool { return !d })), err
+}
+
+// isFillingBook tells whether a read has run out of time on a long feed. Asking again gets further.
+func isFillingBook(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	return ok && e.Rule == client.RuleBook && errors.Is(err, context.DeadlineExceeded)
 }
