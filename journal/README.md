@@ -152,6 +152,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Only what the carrier plainly gave](decisions/plainly-given.md) | Only a whole DCSA transport document gives its own number and title, and any other file needs flags or a manifest. |
 | [Dual control](decisions/dual-control.md) | One key files a write on the ledger, and a second key signs that same write, so there is no new kind of signature and no state in the gateway. |
 | [Sealed bills and credits](decisions/sealing.md) | Each document has its own key, voters compare tokens, and the client seals and opens at its edge. |
+| [A write skims the feed for a sealed number](decisions/skimming-the-feed.md) | It reads newest first and in memory, so it does not wait for the book. What still stops 1.2 times the clear p99. |
 | [One table of events](decisions/table-of-events.md) | A row holds all that the code knows of an event, and an incomplete row leaves its op unknown. |
 | [Reimbursement, replacement and return](decisions/cargo-and-its-payments.md) | Honoured bills stay locked for the issuer, payments follow a cargo to new numbers, and older events keep their ops. |
 | [Offers and paper](decisions/offers.md) | An offer lapses by ledger time with no entry, consent to end it is an event of its own, and a switch to paper has its own op. |
@@ -282,6 +283,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Where the new features of 0.6.0 meet](checks/where-new-features-meet.md) | clocks, guards, keepers, recoveries and the upgrade; two wrong deadlines and one wrong order |
 | [The trade and the screens of 0.6.0, used as a bank would](checks/trade-and-screens-of-0.6.0.md) | four finds, in `return`, `reimburse`, MT707 files and a succession |
 | [The construction of sealing, reviewed](checks/sealing-reviewed.md) | The primitives held. Six findings, in old seeds, restated payees and what voters no longer compare. |
+| [Sealed trades under kills, pauses and cuts](checks/sealed-trades-under-faults.md) | each promise with its check; no loss and no wrong answer |
 | [Sealing and the book, used as a bank would](checks/sealing-and-the-book-tested.md) | five finds, among them a twin that is paid for, a reference saved twice, and a filing in the clear |
 | [Staff sign-in, used as a bank would](checks/staff-sign-in-tested.md) | two ways for a filer to approve, and three wrong settings that started; all fixed |
 

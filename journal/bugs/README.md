@@ -632,6 +632,7 @@ Bills, credits, documents and bulk issue.
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 - [The first form of sealing trusted old seeds and false payees](trade/sealing-trusted-too-much.md)
 - [Sealing leaves three gaps (open)](trade/sealing-leaves-three-gaps.md)
+- [The check for twins could tell a rival's node a sealed number](trade/a-twin-check-told-rivals-the-number.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
 - [A member's first filing of a presentation stopped followers](trade/a-first-filing-stopped-followers.md)
 
