@@ -83,13 +83,13 @@ func (m *market) checkSale(reader *client.Client, s *sale) error {
 	case len(events) != len(winners):
 		return fmt.Errorf("%d writes got receipts, and the histories have %d", len(winners), len(events))
 	case s.again.done != nil || s.again.denial.Rule != trade.RuleAlreadyPaid:
-		return fmt.Errorf("a second credit was asked to pay, and the answer was %v", s.again.denial)
+		return fmt.Errorf("a second credit was asked to pay, and the answer was %w", s.again.denial)
 	case s.bought == nil || s.bought.ID != s.bill || s.bought.Holder != buyer || s.bought.Version != 5 || len(s.bought.Paid) != 1 || s.bought.Paid[0].Beneficiary != s.seller:
 		return fmt.Errorf("%v has bought it, and read %+v", buyer, s.bought)
 	case s.spied == nil || !s.spied.Unreadable || s.spied.Version != 5 || strings.Contains(strings.ToUpper(fmt.Sprintf("%#v", *s.spied)), planted):
 		return fmt.Errorf("a rival read %+v", s.spied)
 	case refusal == nil || refusal.Rule != trade.RuleNotFound:
-		return fmt.Errorf("a rival guessed its number, and got %v", s.byNumber)
+		return fmt.Errorf("a rival guessed its number, and got %w", s.byNumber)
 	}
 	return nil
 }
