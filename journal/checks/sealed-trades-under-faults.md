@@ -14,4 +14,4 @@
 
 It leaves these promises to the scenario tests, which have no load: title without a key, grants, garbage, twins, dual control, new seeds, successors, recoveries, dossiers and parcels. It does not see what a client asks a node, which is where [one leak](../bugs/trade/a-twin-check-told-rivals-the-number.md) was.
 
-It has found no loss and no wrong answer.
+Two short runs of 160 sales and one of four rounds, with 597, found no loss and no wrong answer.
