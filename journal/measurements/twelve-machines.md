@@ -72,3 +72,26 @@ the generator outlived its run, and met the next run's empty network, which had 
 
 On one machine only a leader and one follower can have 8 cores each, and one follower flatters. So: after [following the load](../decisions/following-the-load.md) and the end of
 [the long tail](../decisions/the-long-tail.md), which rates do twelve voters of 8 cores hold, beside 0.5.0 on the same machines, and what stops the leader then? The same twelve voters and three generators answer this.
+
+These machines were Zen 3, and slower than the Zen 5 above, so only the two builds compare. The hosts took up to 40% of some followers' time, and little of the leader's. Each row is one run on a new ledger, and the builds took turns.
+The new build had all the changes of those two pages. A write timed out after 3 s.
+
+| offered | for | build | saved, thousands a second | p50 for each generator, ms | p99 | the leader's turn; cores; MiB |
+|---|---|---|---|---|---|---|
+| 250,000 in batches of 64 | 60 s | new | all | 19, 20, 20 | **46, 47, 47** | 75%; 3.8; 949 |
+| | | 0.5.0 | all | 29, 30, 29 | 152, 142, 148 | 78%; 4.3; 1,018 |
+| 330,000 in batches | 60 s | new | 325 | 98, 102, 99 | 2,177, 1,400, 2,380 | 96%; 4.8; 1,414 |
+| | | 0.5.0 | 290 | 178, 202, 173 | timed out | 91%; 4.9; 1,740 |
+| 520,000 in batches | 7 s | new, with the reverted change to the desk | 422 | | timed out | 84%; 5.0; 922 |
+| | | 0.5.0 | 355 | | timed out | 90%; 5.0; 1,007 |
+| 120,000, each signed alone | 60 s | new | all | 101, 101, 102 | 536, 648, 663 | 93%; 4.3; 878 |
+| | | 0.5.0 | all | 72, 72, 73 | 478, 531, 508 | 90%; 4.3; 742 |
+| 170,000, each signed alone | 7 s | new | 168 | 248, 206, 309 | 1,680, 2,222, 2,302 | 100%; 4.9; 747 |
+| | | 0.5.0 | 132 | 324, 860, 312 | timed out | 97%; 4.6; 636 |
+| 200,000, shared, in three regions | 12 s | new | all | 186, 273, 225 | 251, 352, 337 | 82%; 4.4; 730 |
+| | | 0.5.0 | all | 126, 124, 210 | 316, 354, 369 | 84%; 4.6; 688 |
+
+Only the first row holds. At 330,000 the median rose from 50 to 150 ms within the minute, as the store grew. **At 120,000 single writes, and at the median between regions, the new build was the slower,** and we do not know why.
+Wider windows and larger hearings would both lengthen the queue in front of a full ordered goroutine, so try those switched off first. [Following the load](../decisions/following-the-load.md#what-stops-the-leader-now-and-what-to-try) says what stops the leader.
+
+One trial reported wrong answers, by the same fault of our script as before. Its nodes started 13 s late, so the generators outlived them and met the next trial's empty network. No other run had any.
