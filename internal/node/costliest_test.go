@@ -138,7 +138,7 @@ var costliest = []costly{
 
 	{"the largest reading keys, of several members", flooder, func(s *stage) func(int) []entry.Write {
 		publish := func(i int) entry.Write {
-			return governance.PublishKeys(fmt.Sprint(i), governance.SealingKeys{ReadingKey: slices.Repeat([]byte{byte(i)}, governance.MaxReadingKeySize)})
+			return governance.PublishKeys(fmt.Sprint("keys", i), governance.SealingKeys{ReadingKey: slices.Repeat([]byte{byte(i)}, governance.MaxReadingKeySize)})
 		}
 		for _, member := range []string{"bank1", "bank2", "bank3", "bank4", carrier} {
 			s.save(member, publish(0))
