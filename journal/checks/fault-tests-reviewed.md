@@ -113,3 +113,13 @@ A race that was planted between two signers was reported by no test in a bubble.
 |---|---|---|
 | A leader's signatures end with its term | Seed 30009791 passes: it no longer reaches the bug. | `TestSignatureThatALeaderHadYetToPassOnEndsWithItsTerm` fails. The planted bug is `pass-old-signatures`. |
 | A fence expires no sooner than the stray that it covers | With `FenceExpiry(plain)` in `client/strays.go`, the tests of order and of strays pass. A request that is no fence at all already failed three. | `TestAFenceCoversAStrayThatExpiresLaterThanANewRequest` fails with either, by a write that is saved out of order. |
+
+### A retiree beside voters of 0.5.0
+
+`upgrade --voters 4 --seed 403` retires an upgraded node while two of the three voters left run 0.5.0. The scenario waited for `safe_to_stop` before it upgraded them, and so waited for ever.
+
+The retiree needs half of the voters to be [keepers](../decisions/keepers.md), and cannot learn that from 0.5.0. That release answers a retired node's `askHolding` and refuses its every other request, among them `askAccount`, which would show that a node has no bucket.
+The one answer counts a pack in a bucket as held. Taking it for a disk could scrap the last disk that has a pack. Upgraded voters could ask and pass the answer on, but that is a new message for one upgrade, to save only a wait.
+
+So the check was replaced. While less than half of the voters are upgraded, an upgraded retiree must say that it waits for keepers, which it does only once a majority has read the history back. `safe_to_stop` is then an incident.
+From the step that upgrades half, it must say `safe_to_stop` within the same limit as before.

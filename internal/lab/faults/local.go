@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -189,6 +190,13 @@ func (l *local) unsettled() error {
 			continue
 		}
 		switch status := l.status(node.Name); {
+		case node.Role == governance.Retired && l.awaitsUpgrades(node.Name):
+			if status.SafeToStop {
+				l.Incident("%s says that it is safe to switch off, but less than half of the voters can have told it what they keep", node.Name)
+				l.switchOff(ctx, node.Name)
+			} else if !strings.Contains(status.Keep, "half of the voters must first keep") {
+				return fmt.Errorf("%s, which should wait for nothing but keepers, says %+v", node.Name, status)
+			}
 		case node.Role == governance.Retired && status.SafeToStop:
 			l.switchOff(ctx, node.Name)
 		case node.Role == governance.Retired || !status.Confirmed || !status.Whole:

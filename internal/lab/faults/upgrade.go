@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -66,6 +67,15 @@ func upgrade(l *local, round int) {
 	}
 	l.pass(governance.Action{Code: governance.CodeChange{Drop: []string{l.Genesis.Charter.Codes[0].Version}}})
 	rise(l, round)
+}
+
+// awaitsUpgrades tells whether a retired node runs this build, and more than half of the voters run the last release.
+// Those do not tell it whether they are keepers, so it must stay until enough of them are upgraded, and no longer.
+func (l *local) awaitsUpgrades(retiree string) bool {
+	l.machines.mutex.Lock()
+	defer l.machines.mutex.Unlock()
+	upgraded := slices.DeleteFunc(slices.Clone(l.voters), func(name string) bool { return l.dated[name] })
+	return !l.dated[retiree] && 2*len(upgraded) < len(l.voters)
 }
 
 // goBack is an upgrade that is given up twice. First a majority starts on a release that the members have not
