@@ -285,6 +285,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The construction of sealing, reviewed](checks/sealing-reviewed.md) | The primitives held. Six findings, in old seeds, restated payees and what voters no longer compare. |
 | [Sealed trades under kills, pauses and cuts](checks/sealed-trades-under-faults.md) | each promise with its check; no loss and no wrong answer |
 | [Sealing and the book, used as a bank would](checks/sealing-and-the-book-tested.md) | five finds, among them a twin that is paid for, a reference saved twice, and a filing in the clear |
+| [A record after the last speed work of 0.6.0](checks/record-after-the-last-speed-work.md) | no loss or wrong answer; an upgrade that waits for a retired node, and late writes on starved cores |
 | [Staff sign-in, used as a bank would](checks/staff-sign-in-tested.md) | two ways for a filer to approve, and three wrong settings that started; all fixed |
 
 ## Measurements
