@@ -5,6 +5,8 @@ import type { Finding } from "../src/index.js";
 import { element } from "./element.js";
 import { approvalRow, evidenceRows, nodeLimits, section, signedSection, table, type Row } from "./report.js";
 
+const twins = "That its carrier has not used this number for another bill, in the clear or under another number key.";
+
 /** Who held a dossier's bill when, and what is left open. */
 export function dossierSections(finding: Finding): HTMLElement[] {
   const { certified, last } = finding;
@@ -12,10 +14,13 @@ export function dossierSections(finding: Finding): HTMLElement[] {
   if (certified && last.entry.kind === "write") {
     rows.unshift(["reference", last.entry.reference], ...last.entry.facts.map(({ name, value }): Row => [name, value]));
   }
+  if (finding.sealedId)
+    rows.unshift(["sealed id", `${finding.sealedId}, which this dossier's key proves to be ${finding.bill}`]);
   const limits = [
     `What has happened since ${timeText(finding.time)}.`,
     "That its sender is the holder. Any earlier holder can make a dossier too.",
     "That what the document says is true. The ledger never saw its contents.",
+    ...(finding.sealedId ? [twins] : []),
     ...nodeLimits(last),
   ];
   return [

@@ -135,7 +135,7 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
     checkAge = () => checkFresh(proved.entry, inputs);
     return [isProofUnused ? lacksAnchor() : headline, ...provedSections(proved)];
   } catch (error) {
-    const isTrue = error instanceof Invalid && ["not-compared", "wrapped"].includes(error.reason);
+    const isTrue = error instanceof Invalid && ["not-compared", "wrapped", "unreadable"].includes(error.reason);
     return [rejection(error), ...(isTrue ? provedSections(verify({ ...undemanding, document: undefined })) : [])];
   }
 }
@@ -145,6 +145,7 @@ function headline({ reason, subject, isOtherKind }: Invalid): [tone: "invalid" |
   if (reason === "document") return ["invalid", "The document does not match"];
   if (reason === "not-live") return ["invalid", "Not valid: the bill is not live"];
   if (reason === "other-bill") return ["invalid", "Not valid: another bill"];
+  if (reason === "unreadable") return ["undecided", "Sealed, and not readable"];
   if (reason === "needs-bill") return ["undecided", "No verdict"];
   if (reason === "stale") return ["invalid", "Not valid: not fresh"];
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];

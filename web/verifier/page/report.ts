@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import { dateSlack, timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
+import { isSealed } from "../src/names.js";
 import { element } from "./element.js";
 import { governanceRows } from "./governance.js";
 
@@ -157,6 +158,11 @@ function limits(proved: Proved): string[] {
       );
     else if (hasSalt) limits.push("Which file was recorded. Add the document to check that.");
     else limits.push("Which file was recorded. This receipt has no salt; ask for the one that the writer got.");
+  }
+  if (entry.kind === "write" && isSealed(entry.document)) {
+    limits.push(
+      "Its number, customers and references, which are sealed. Each ~S… stands for one. A bill's dossier opens that bill's.",
+    );
   }
   if ((proved.matchedAmong ?? 1) > 1) limits.push("The presentation's other files. Check each of them in turn.");
   return [...limits, ...nodeLimits(proved)];

@@ -4,6 +4,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import canonicalize from "canonicalize";
 import { demand, Invalid } from "./invalid.js";
 import { checkTokens, encodingOf, isBottomless, parseContainer, quote } from "./json.js";
+import { normalNumber } from "./names.js";
 
 /** The most that a document may hold. */
 export const maxDocumentBytes = 64 << 20;
@@ -145,6 +146,14 @@ export function checksum(file: Uint8Array): Uint8Array {
   });
   checkTransportDocument(value);
   return canonicalSum(value);
+}
+
+/** Refuses a document that states another number than the one under which it is sealed. Nobody without the key could see that they differ. */
+export function checkNumber(file: Uint8Array, number: string): void {
+  const { transportDocumentReference: stated }: Fields = parseContainer(textOf(file)) ?? {};
+  if (typeof stated !== "string" || stated === "") return;
+  const differs = `it was issued under the number ${quote(number)}, but its transportDocumentReference is ${quote(stated)}`;
+  demand(normalNumber(stated) === number, "document", differs);
 }
 
 /** Writers take a bill's number and kind from a DCSA transport document, so those must have the right types. */

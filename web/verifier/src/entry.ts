@@ -2,6 +2,7 @@ import { checkAscending, decodeText, Reader } from "./binary.js";
 import { demand } from "./invalid.js";
 import { maxVoters, readSet } from "./nodeset.js";
 import { readPayload, type Payload } from "./payload.js";
+import type { Opened } from "./sealing.js";
 
 const maxEntryBytes = 65_535;
 const maxBodyBytes = 65_000;
@@ -30,8 +31,8 @@ export type Entry =
   | { kind: "root"; time: number; term: number; leader: string }
   | { kind: "transition" | "handover"; set: number; nodes: string[] };
 
-/** Decodes an entry. */
-export function readEntry(bytes: Uint8Array): Entry {
+/** Decodes an entry. Of sealed documents, only the opened one shows its customers and references. */
+export function readEntry(bytes: Uint8Array, opened?: Opened): Entry {
   demand(bytes.length <= maxEntryBytes, "malformed", `it has more than ${maxEntryBytes} bytes`);
   const readKind = kinds[bytes[0] ?? 0];
   if (!readKind) return { kind: namedKinds[bytes[0] ?? 0] ?? "unknown" };
@@ -39,7 +40,7 @@ export function readEntry(bytes: Uint8Array): Entry {
   const format = reader.byte();
   const hasExtras = format === 2 && readKind === readWrite;
   demand(format === 1 || hasExtras, "malformed", "its format is not known here; a later release may read it");
-  const entry = hasExtras ? readWrite(reader, true) : readKind(reader);
+  const entry = readKind === readWrite ? readWrite(reader, hasExtras, opened) : readKind(reader);
   reader.end();
   return entry;
 }
@@ -61,7 +62,7 @@ function readGenesisEntry(reader: Reader): Entry {
   return { kind: "genesis" };
 }
 
-function readWrite(reader: Reader, hasExtras = false): Write {
+function readWrite(reader: Reader, hasExtras = false, opened?: Opened): Write {
   const [time, member] = [reader.integer(), reader.name()];
   const expiry = readSeal(reader);
   const clock = hasExtras ? readExtras(reader, expiry) : undefined;
@@ -70,7 +71,7 @@ function readWrite(reader: Reader, hasExtras = false): Write {
   const body = new Reader(bytes);
   const [op, document, reference] = [body.byte(), body.sized(200), body.text(128)];
   const version = reference === "" ? body.integer() : undefined;
-  const payload = readPayload(op, document, reference, body.rest());
+  const payload = readPayload(op, document, reference, body.rest(), { version, opened });
   return { kind: "write", time, member, op, document: decodeText(document), reference, version, clock, ...payload };
 }
 

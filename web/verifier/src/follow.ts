@@ -33,12 +33,13 @@ export function issuedBy(write: Write): IssuedBill[] {
       straight,
       holder: fact(write, "holder")!,
       endorsee: endorseeOf(write),
+      label: write.label,
     },
   ];
 }
 
 /** Gives one of the bills that a write issues, as that leaves it. */
-export function begin(issued: IssuedBill, write: Write): Bill {
+export function begin({ label: _, ...issued }: IssuedBill, write: Write): Bill {
   const version = write.issued ? 1 : write.version! + 1;
   return { ...issued, version, state: "active", named: false, pledged: false, presented: false };
 }

@@ -20,6 +20,7 @@ export type Reason =
   | "document"
   | "history"
   | "not-live"
+  | "unreadable"
   | "stale"
   | "other-bill"
   | "wrapped"

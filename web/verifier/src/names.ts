@@ -5,10 +5,20 @@ import { isName } from "./binary.js";
 /** Reports whether the text can be the number of a bill, credit or drawing: printable ASCII, trimmed, in upper case. */
 export const isNumber = (text: string): boolean => /^[ -`{-~]{1,100}$/.test(text) && text === text.trim();
 
-/** Reports whether the text is ISSUER/NUMBER. */
+/** Trims a number, and puts its ASCII letters in upper case. */
+export const normalNumber = (text: string): string =>
+  text.replace(/^[ \t\r\n]+|(?<![ \t\r\n])[ \t\r\n]+$/g, "").replace(/[a-z]/g, (letter) => letter.toUpperCase());
+
+/** Reports whether the text can name a member's customer. It is empty for the member itself. */
+export const isCustomer = (text: string): boolean => /^[!-~]*$/.test(text);
+
+/** Reports whether an id hides its number. No clear number has a lower-case letter. */
+export const isSealed = (id: string): boolean => /^[^/]+\/~s[A-Z2-7]{20}$/.test(id);
+
+/** Reports whether the text is ISSUER/NUMBER, or a sealed id. */
 export function isId(text: string): boolean {
   const slash = text.indexOf("/");
-  return slash >= 0 && isName(text.slice(0, slash)) && isNumber(text.slice(slash + 1));
+  return slash >= 0 && isName(text.slice(0, slash)) && (isSealed(text) || isNumber(text.slice(slash + 1)));
 }
 
 /** The member that has issued the bill or credit with an id. */

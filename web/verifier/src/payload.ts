@@ -3,7 +3,8 @@
 import { checkAscending, decodeText, Reader } from "./binary.js";
 import { durationText } from "./duration.js";
 import { demand, Invalid } from "./invalid.js";
-import { isId, isNumber, isRecordKey, isReserved, issuerOf } from "./names.js";
+import { isCustomer, isId, isNumber, isRecordKey, isReserved, isSealed, issuerOf } from "./names.js";
+import { show, type Hidden, type Label, type Name, type Opened } from "./sealing.js";
 
 /** One thing that a write says, such as `{name: "holder", value: "bank1"}`. */
 export interface Fact {
@@ -46,6 +47,12 @@ export interface Payload {
   forwards?: boolean;
   /** The new bills of a replacement, which ends its own document and its `bills`. */
   issued?: IssuedBill[];
+  /** Of the first issue of a sealed id. */
+  label?: Label;
+  /** It gives the keys of sealed documents to other members. */
+  hasEnvelope?: boolean;
+  /** Takes the place of the write's own reference, if that is a token. */
+  reference?: string;
 }
 
 /** A bill as its issue makes it. */
@@ -55,13 +62,32 @@ export interface IssuedBill {
   straight: boolean;
   holder: string;
   endorsee: string;
+  /** Of a replacement's sealed bill. */
+  label?: Label;
 }
 
-/** Reads one field of a payload into the result. `id` is the write's document. */
-type Field = (reader: Reader, into: Payload, id?: string) => void;
+/** Reads the payload of a write to one document, and knows under whose key each hidden text lies. */
+class PayloadReader extends Reader {
+  constructor(
+    bytes: Uint8Array,
+    readonly own: Name,
+    readonly opened?: Opened,
+  ) {
+    super(bytes);
+  }
+
+  show(field: Hidden, token: string, of = this.own): string {
+    return show(of, field, token, this.opened);
+  }
+}
+
+const billNamed = (id: string): Name => ({ kind: "bill", id });
+
+/** Reads one field of a payload into the result. */
+type Field = (reader: PayloadReader, into: Payload) => void;
 
 /** A field that is shown under a name, unless its value is empty. */
-function fact(name: string, read: (reader: Reader) => string): Field {
+function fact(name: string, read: (reader: PayloadReader) => string): Field {
   return (reader, into) => {
     const value = read(reader);
     if (value !== "") into.facts.push({ name, value });
@@ -75,12 +101,20 @@ function textThat(isValid: (text: string) => boolean, reader: Reader, limit: num
   return text;
 }
 
-const readCustomer = (reader: Reader) => textThat((text) => /^[!-~]*$/.test(text), reader, 64);
+const readCustomer = (reader: PayloadReader, of?: Name) =>
+  reader.show("customer", textThat(isCustomer, reader, 64), of);
+const readDrawing = (reader: PayloadReader, of?: Name) => reader.show("drawing", textThat(isNumber, reader, 100), of);
+
+function readLabel(reader: Reader): Label {
+  const label = { numberKey: reader.bytes(32), box: reader.sized(255) };
+  demand(label.box.length > 0, "malformed", "its label is empty");
+  return label;
+}
 
 /** Reads a party, or empty text for nobody. */
-function readParty(reader: Reader): string {
+function readParty(reader: PayloadReader, of?: Name): string {
   const member = reader.optionalName();
-  const customer = member && readCustomer(reader);
+  const customer = member && readCustomer(reader, of);
   return customer === "" ? member : `${member}:${customer}`;
 }
 
@@ -127,7 +161,7 @@ const optionalCommitment: Field = (reader, into) => {
 };
 const [holder, holderIfChanged] = [somebody("holder"), party("holder")];
 const surrenderer = fact("surrendered by", (reader) => reader.name());
-const drawing = fact("drawing", (reader) => textThat(isNumber, reader, 100));
+const drawing = fact("drawing", readDrawing);
 const billsAs =
   (name: string): Field =>
   (reader, into) => {
@@ -154,14 +188,14 @@ const billIssue: Field = (reader, into) => {
   party(isStraight ? "consignee" : "endorsee", "(blank)")(reader, into);
 };
 
-function readOfferTerms(reader: Reader) {
+function readOfferTerms(reader: PayloadReader) {
   const [to, flags] = [readParty(reader), reader.integer(3)];
   demand(to, "malformed", "it names no recipient");
   const text = `${to}${flags & 1 ? ", with the title" : ""}${flags & 2 ? ", against payment" : ""}`;
   return { to, endorses: (flags & 1) > 0, text };
 }
 
-function readOffer(reader: Reader) {
+function readOffer(reader: PayloadReader) {
   const [terms, until, flags] = [readOfferTerms(reader), new Date(reader.integer(lastMomentOf9999)), reader.integer(7)];
   const taken = (flags & 1) > 0;
   return { until: until.getTime(), taken, text: `${terms.text}, until ${until.toJSON()}${taken ? " (taken)" : ""}` };
@@ -205,7 +239,7 @@ const claim: Field = (reader, into) => {
   const [heldBy, endorsee] = [readParty(reader), readParty(reader)];
   demand(state && heldBy, "malformed", "it names no state or no holder");
   const credit = textThat((text) => text === "" || isId(text), reader, 200);
-  const lock = credit && `drawing ${textThat(isNumber, reader, 100)} of credit ${credit}`;
+  const lock = credit && `drawing ${readDrawing(reader, { kind: "credit", id: credit })} of credit ${credit}`;
   const offer = flags & 8 ? readOffer(reader) : undefined;
   commitment(reader, into); // the bill's, whose salt is in the receipt of its issue
   into.certified = `was ${state}, and held by ${heldBy}`;
@@ -234,10 +268,10 @@ const claim: Field = (reader, into) => {
 const filed: Field = (reader, into) => {
   const body = new Reader(reader.sized(65_000));
   const [op, document, reference] = [body.byte(), body.sized(200), body.text(128)];
-  if (reference === "") body.uint();
+  const version = reference === "" ? Number(body.uint()) : undefined;
   demand(op < firstInstructionOp, "malformed", "it holds no event of a bill, credit or record");
-  const { event, facts, approval } = readPayload(op, document, reference, body.rest());
-  demand(!approval, "malformed", "it holds an approval");
+  const { event, facts, approval, hasEnvelope } = readPayload(op, document, reference, body.rest(), { version });
+  demand(!approval && !hasEnvelope, "malformed", "it holds an approval or an envelope");
   into.facts.push({ name: "waits for approval", value: `${event} of ${decodeText(document)}, which this does not do` });
   into.facts.push(...facts.map(({ name, value }) => ({ name: `proposed ${name}`, value })));
 };
@@ -255,7 +289,7 @@ const outcome = fact("makes the bill", (reader) => {
 
 const payees: Field = (reader, into) => {
   demand(into.bills!.length > 0, "malformed", "it names payees, but no bills");
-  const customers = new Set(into.bills!.map(() => readCustomer(reader)));
+  const customers = new Set(into.bills!.map(({ id }) => readCustomer(reader, billNamed(id))));
   fact("paid for the customer", () => [...customers].filter(Boolean).join(", "))(reader, into);
   into.facts.push({ name: "lock", value: "the bills stay locked unless the credit's issuer has honoured" });
   into.forwards = true;
@@ -278,19 +312,27 @@ const restored: Field = (reader, into) => {
   if (isUndoneIssue) into.facts = [{ name: "makes the bill", value: "void" }];
 };
 
-const newBills: Field = (reader, into, id) => {
-  const issued = reader.list(100, () => ({
-    id: textThat(isId, reader, 200),
-    straight: reader.bool(),
-    commitment: reader.bytes(32),
-    holder: readParty(reader),
-    endorsee: readParty(reader),
-  }));
+const label: Field = (reader, into) => {
+  into.label = readLabel(reader);
+};
+
+function readNewBill(reader: PayloadReader): IssuedBill {
+  const [id, flags, commitment] = [textThat(isId, reader, 200), reader.integer(7), reader.bytes(32)];
+  const [holder, endorsee] = [readParty(reader, billNamed(id)), readParty(reader, billNamed(id))];
+  demand((flags & 2) > 0 === isSealed(id), "malformed", "a new bill has a label if and only if it is sealed");
+  const labelled = flags & 2 ? { label: readLabel(reader) } : {};
+  if (flags & 4)
+    demand(reader.list(maxPayments, () => readCustomer(reader)).length > 0, "malformed", "it lists no payees");
+  return { id, straight: (flags & 1) > 0, commitment, holder, endorsee, ...labelled };
+}
+
+const newBills: Field = (reader, into) => {
+  const [{ id }, issued] = [reader.own, reader.list(100, () => readNewBill(reader))];
   checkAscending(
     issued.map(({ id }) => id),
     "its new bills",
   );
-  const ids = [id!, ...[...into.bills!, ...issued].map(({ id }) => id)];
+  const ids = [id, ...[...into.bills!, ...issued].map(({ id }) => id)];
   const areDistinct = (values: string[]) => new Set(values).size === values.length;
   demand(
     issued.length > 0 && ids.length <= 100 && areDistinct(ids),
@@ -298,7 +340,7 @@ const newBills: Field = (reader, into, id) => {
     "its lists of bills do not fit together",
   );
   demand(
-    ids.every((each) => issuerOf(each) === issuerOf(id!)),
+    ids.every((each) => issuerOf(each) === issuerOf(id)),
     "malformed",
     "its bills are of several carriers",
   );
@@ -320,7 +362,7 @@ const newBills: Field = (reader, into, id) => {
 const banks = [member("nominated bank"), member("advising bank"), member("confirming bank")];
 
 const ops: Record<number, [event: string, ...fields: Field[]]> = {
-  0x01: ["bill issue", commitment, billIssue],
+  0x01: ["bill issue", commitment, billIssue, addition(label)],
   0x02: ["bill transfer", holder],
   0x03: ["bill endorse", holderIfChanged, endorsement],
   0x04: ["bill pledge"],
@@ -339,7 +381,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x11: ["bill surrender-for-paper"],
   0x12: ["bill replace", billsAs("also ends"), newBills],
   0x13: ["bill return", restored],
-  0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap")],
+  0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap"), addition(label)],
   0x21: ["credit advise"],
   0x22: ["credit confirm"],
   0x23: ["credit amend", commitment, expiry, share("cap")],
@@ -369,7 +411,8 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
 };
 
 const [recordPut, firstInstructionOp, firstGovernanceOp] = [0x40, 0x50, 0x80];
-const toConfirmerMark = 6;
+const [envelopeMark, toConfirmerMark] = [5, 6];
+const maxPayments = 64;
 const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x30];
 const [inNameOfMark, approvalMark, additionMark] = [2, 3, 4];
 
@@ -378,6 +421,7 @@ function isAddressed(op: number, document: Uint8Array, reference: string): boole
   if (op >= firstGovernanceOp) return true;
   if (isReserved(reference)) return false;
   if (op === recordPut) return isRecordKey(document);
+  if (op >= firstInstructionOp && isSealed(decodeText(document))) return false;
   return isId(decodeText(document)) && opsByReference.includes(op) === (reference !== "");
 }
 
@@ -387,21 +431,42 @@ function readApproval(reader: Reader, into: Payload): void {
   reader.uint(); // the instruction's version
 }
 
+/** Ends an event of a bill or credit. Its envelope is for members alone, so only its form is checked. */
+function readSealing(reader: PayloadReader, into: Payload, reference: string, version?: number): void {
+  const { id } = reader.own;
+  if (reader.skips(envelopeMark)) {
+    const namesSealed = [{ id }, ...(into.bills ?? []), ...(into.issued ?? [])].some(({ id }) => isSealed(id));
+    demand(reader.sized(16_384).length > 0 && namesSealed, "malformed", "its envelope is empty, or has no use");
+    into.hasEnvelope = true;
+  }
+  const needsLabel = into.event.endsWith(" issue") && version === 0 && isSealed(id);
+  demand(needsLabel === (into.label !== undefined), "malformed", "only the first issue of a sealed id has a label");
+  const staysClear = !isSealed(id) || into.event === "bill certify" || reference.startsWith("unsealed:");
+  if (!staysClear) into.reference = reader.show("reference", reference);
+}
+
 /** Reads the payload of a write. One that it cannot read is shown by its op alone: the receipt is still valid. */
-export function readPayload(op: number, document: Uint8Array, reference: string, bytes: Uint8Array): Payload {
+export function readPayload(
+  op: number,
+  document: Uint8Array,
+  reference: string,
+  bytes: Uint8Array,
+  { version, opened }: { version?: number; opened?: Opened } = {},
+): Payload {
   const unread = { event: `op 0x${op.toString(16).padStart(2, "0")}`, facts: [] };
   const layout = ops[op];
   if (!layout || !isAddressed(op, document, reference)) return unread;
 
   const [event, ...fields] = layout;
-  const reader = new Reader(bytes);
+  const reader = new PayloadReader(bytes, { kind: event.split(" ")[0]!, id: decodeText(document) }, opened);
   const payload: Payload = { event, facts: [] };
   try {
     if (op === recordPut) readApproval(reader, payload); // its value takes all the rest
-    for (const field of fields) field(reader, payload, decodeText(document));
+    for (const field of fields) field(reader, payload);
     if (op < recordPut) {
       if (reader.skips(inNameOfMark)) payload.inNameOf = reader.name();
       readApproval(reader, payload);
+      readSealing(reader, payload, reference, version);
     }
     reader.end();
     return payload;

@@ -8,6 +8,7 @@ import { demand, within } from "./invalid.js";
 import { checkCertificate, lineageShape } from "./lineage.js";
 import { checkOrder, orderShape } from "./order.js";
 import { hasEnded } from "./payload.js";
+import type { Opened } from "./sealing.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { judgeCertification, type Demand } from "./title.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
@@ -118,7 +119,10 @@ const commitmentsOf = (write?: Write) =>
 type Receipt = Omit<ReturnType<typeof receiptShape>, "format" | "salt"> & { salt?: Uint8Array };
 
 /** Reads what the caller trusts, and returns the check of a receipt against that. */
-export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (receipt: Receipt) => Proved {
+export function receiptChecker({
+  ledger,
+  ...files
+}: Omit<Inputs, "receipt">): (receipt: Receipt, opened?: Opened) => Proved {
   const anchor =
     files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape, "anchor", "receipt"));
   const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape, "consistency"));
@@ -144,7 +148,7 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       } else pinned = own;
     });
   }
-  return (receipt) => {
+  return (receipt, opened) => {
     const { certificate } = receipt;
     const { own, endedBy } = within("the receipt", () => branch(ledger, receipt, pinned));
     const sets = within("the receipt", () => {
@@ -152,7 +156,7 @@ export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (
       checkPath(receipt.entry, receipt.position, receipt.path, certificate);
       return sets;
     });
-    const entry = within("the entry", () => readEntry(receipt.entry));
+    const entry = within("the entry", () => readEntry(receipt.entry, opened));
     let standing: Standing = "stands";
     let keptByOrder = false;
     if (endedBy) {

@@ -22,10 +22,16 @@ export function isSigned(key: Uint8Array, message: Uint8Array, signature: Uint8A
 /** Reports whether any signature by the key could be valid. */
 export const isUsableKey = (key: Uint8Array): boolean => decodeKey(key) !== undefined;
 
-function decodeKey(key: Uint8Array) {
+/** Is {@link decodePoint}, but refuses a point of small order. */
+export function decodeKey(key: Uint8Array) {
+  const point = decodePoint(key);
+  return point?.isSmallOrder() ? undefined : point;
+}
+
+/** Takes only the canonical encoding of a point. */
+export function decodePoint(bytes: Uint8Array) {
   try {
-    const point = Point.fromBytes(key); // Throws unless the encoding is canonical.
-    return point.isSmallOrder() ? undefined : point;
+    return Point.fromBytes(bytes);
   } catch {
     return undefined;
   }

@@ -5,19 +5,21 @@ import type { Write } from "./entry.js";
 import { checkFresh, timeText, type Freshness } from "./fresh.js";
 import { demand, Invalid } from "./invalid.js";
 import { quote } from "./json.js";
-import { isId } from "./names.js";
+import { isId, isSealed, issuerOf, normalNumber } from "./names.js";
 import type { Claim } from "./payload.js";
 import type { Proved } from "./receipt.js";
 
 /** What a reader asks of a dossier or a certification. Good title takes the bill, and a reference or an age. */
 export interface Demand extends Freshness {
-  /** CARRIER/NUMBER. */
+  /** CARRIER/NUMBER, or a sealed id. */
   bill?: string;
 }
 
 /** A live bill at one time. */
 export interface Title {
   bill: string;
+  /** The id that the ledger has, if the bill is sealed. */
+  sealedId?: string;
   time: number;
   state: string;
   holder: string;
@@ -47,18 +49,24 @@ export function billAskedFor({ bill, ref, maxAge }: Demand): string | undefined 
     );
     return undefined;
   }
-  const id = bill.replace(
-    /^([^/]*)\/(.*)$/s,
-    (_, issuer: string, number: string) =>
-      `${issuer.trim()}/${number.trim().replace(/[a-z]/g, (letter) => letter.toUpperCase())}`,
-  );
+  const id = bill.replace(/^([^/]*)\/(.*)$/s, (_, issuer: string, number: string) => {
+    const typed = `${issuer.trim()}/${number.trim()}`;
+    return isSealed(typed) ? typed : `${issuer.trim()}/${normalNumber(number.trim())}`;
+  });
   demand(isId(id), "needs-bill", `${quote(bill)} is not a bill's id: write CARRIER/NUMBER`);
   return id;
 }
 
+/** A bill by the id that the ledger has. If that is sealed, it has the number that its label proves, and tells whether all its parties could be read. */
+export interface Reading {
+  id: string;
+  number?: string;
+  hasParties?: boolean;
+}
+
 /** Returns a good title, with what else was found, or throws. The claim is as of the last entry of the evidence. */
 export function judgeTitle<More>(
-  bill: string,
+  { id, number, hasParties }: Reading,
   claim: Claim | undefined,
   last: Proved,
   asked: Demand,
@@ -66,11 +74,33 @@ export function judgeTitle<More>(
 ): Title & More {
   const [named, entry] = [billAskedFor(asked), last.entry as Write];
   const { time } = entry;
-  demand(named === undefined || named === bill, "other-bill", `it is of bill ${bill}, and not of ${named}`);
+  const bill = number ? `${issuerOf(id)}/${number}` : id;
+  const sealed = isSealed(id) ? { sealedId: id } : {};
+  const mayBeNamed = named !== undefined && isSealed(bill) && !isSealed(named) && issuerOf(named) === issuerOf(bill);
+  demand(
+    !mayBeNamed,
+    "unreadable",
+    `nothing shows that the sealed bill ${bill} is ${named}, so ask for a dossier with its key`,
+  );
+  demand(
+    named === undefined || named === bill || named === id,
+    "other-bill",
+    `it is of bill ${bill}, and not of ${named}`,
+  );
   demand(claim, "not-live", `at ${timeText(time)}, bill ${bill} had not been issued`);
   const { state, holder, endorsee } = claim;
   demand(state === "active", "not-live", `it was issued as bill ${bill}, but at ${timeText(time)} it was ${state}`);
-  const title = { ...more, bill, time, state, holder, endorsee, lock: lockOf(claim, time) };
+  demand(
+    !isSealed(bill),
+    "unreadable",
+    `the number of the sealed bill ${bill} cannot be read, so ask for a dossier with its key`,
+  );
+  demand(
+    !isSealed(id) || hasParties,
+    "unreadable",
+    `bill ${bill} is sealed, and its key does not open its holder, endorsee or buyer`,
+  );
+  const title = { ...more, ...sealed, bill, time, state, holder, endorsee, lock: lockOf(claim, time) };
   const demandWholeFile = () => {
     if (last.insideRequest) throw new Limited("wrapped", wrapped, title);
   };
@@ -103,7 +133,7 @@ export function judgeCertification(proved: Proved, asked: Demand): Title {
     "stale",
     "it is a plain receipt, so ask for a dossier or a certification",
   );
-  return judgeTitle(entry.document, entry.claim, proved, asked, {});
+  return judgeTitle({ id: entry.document }, entry.claim, proved, asked, {});
 }
 
 function lockOf({ presented, pledged, offer }: Claim, time: number): Title["lock"] {

@@ -1,47 +1,14 @@
-// Real receipts from a running network. The Go command is a black box here, and both verifiers must agree.
+// Real receipts from a running network.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
-import { createPrivateKey } from "node:crypto";
-import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, before, test } from "node:test";
-import {
-  Limited,
-  readGenesis,
-  verify,
-  verifyDossier,
-  type Demand,
-  type Finding,
-  type Inputs,
-  type Proved,
-} from "../src/index.js";
+import { readFileSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { verifyDossier } from "../src/index.js";
 import { checkLayout, choose, isGreen, openPage, result } from "./browser.js";
 import { documents } from "./documents.js";
-import { forge, signWithTorsion, write, type Signers } from "./forge.js";
+import { forge, signWithTorsion, write } from "./forge.js";
+import { attempt, check, file, judgeDossier, ledger, nodeKeys, pack, path, run } from "./network.js";
 import { outcome } from "./support.js";
-
-const folder = mkdtempSync(join(tmpdir(), "tidewater-verifier-"));
-const path = (name: string) => join(folder, name);
-const file = (name: string) => readFileSync(path(name));
-let ledger = "";
-
-/** Runs the command as a member. The words are split at spaces, and `more` is passed as it is. */
-function attempt(member: string, words: string, ...more: string[]) {
-  const env = { ...process.env, TIDEWATER_AS: `net/members/${member}` };
-  return spawnSync(path("tidewater"), [...words.split(" "), ...more, "--json"], { cwd: folder, env, encoding: "utf8" });
-}
-
-function run(member: string, words: string, ...more: string[]) {
-  const { status, stdout, stderr } = attempt(member, words, ...more);
-  assert.equal(status, 0, `${words}: ${stdout} ${stderr}`);
-  return JSON.parse(stdout || "null");
-}
-
-function check(receipt: string, more: Partial<Inputs> = {}): Proved {
-  return verify({ ledger, receipt: file(receipt), ...more });
-}
 
 /** Makes a write, and checks how the verifier puts its receipt into words. Returns the command's answer. */
 function play(member: string, words: string, expected: RegExp) {
@@ -53,18 +20,6 @@ function play(member: string, words: string, expected: RegExp) {
   assert.match([entry.event, ...entry.facts.map(({ name, value }) => `${name} ${value}`)].join("; "), expected);
   return answer;
 }
-
-before(() => {
-  execFileSync("go", ["build", "-o", path("tidewater"), "./cmd/tidewater"], { cwd: "../.." });
-  cpSync("../../samples", folder, { recursive: true });
-  run("bank1", "up --dir net --nodes 3");
-  ledger = readGenesis(file("net/genesis.json")).ledger;
-});
-
-after(() => {
-  attempt("bank1", "down --dir net");
-  rmSync(folder, { recursive: true });
-});
 
 test("the events of a trade", () => {
   const [bill, credit] = ["shipper1/TWL-2027-000117", "bank1/LC-1"];
@@ -116,42 +71,6 @@ test("the events of a trade", () => {
   play("shipper1", `bill accept ${bill}`, /^bill accept; surrendered by bank1; makes the bill accomplished$/);
   play("bank1", "record put clé värde --shared", /^record put; shared yes; value värde$/);
 });
-
-/** Has both verifiers judge a dossier, and returns the outcome on which they agree. */
-function judgeDossier(dossier: object, demand: Demand = {}) {
-  writeFileSync(path("judged.json"), JSON.stringify(dossier));
-  const flags = [
-    ...(demand.bill ? ["--bill", demand.bill] : []),
-    ...(demand.ref ? ["--ref", demand.ref] : []),
-    ...(demand.maxAge ? ["--max-age", `${demand.maxAge}ms`] : []),
-  ];
-  const { status, stdout } = attempt("bank1", "verify judged.json", ...flags);
-  const theirs = JSON.parse(stdout);
-  const agree = ({ state, certified, endorsee, lock, history }: Finding) => {
-    const holders = (events: { holder: string }[]) => events.map(({ holder }) => holder);
-    assert.deepEqual(
-      [state, certified, endorsee, lock, holders(history)],
-      [theirs.state, theirs.certified, theirs.endorsee, theirs.lock, holders(theirs.history)],
-    );
-  };
-  const verdict = outcome(() => {
-    try {
-      agree(verifyDossier({ ledger, dossier: file("judged.json"), ...demand }));
-    } catch (error) {
-      if (error instanceof Limited) agree(error.finding);
-      throw error;
-    }
-  });
-  assert.equal(status, verdict === "valid" ? 0 : verdict === "unconfirmed" ? 3 : 1, stdout);
-  const causes: Record<string, RegExp> = { history: /not whole/, "not-live": /no longer live/, stale: /not fresh/ };
-  assert.match(theirs.error ?? "", causes[verdict] ?? /^/);
-  return verdict;
-}
-
-function pack(words: string, out: string) {
-  attempt("bank1", `bill dossier ${words} --out ${out}`);
-  return JSON.parse(file(out).toString());
-}
 
 test("both verifiers follow a dossier through every event of a bill", () => {
   const [bill, credit] = ["shipper1/D-1", "bank1/LC-1"];
@@ -413,13 +332,6 @@ test("awkward documents get the same checksum, or the same refusal", async (t) =
     });
   }
 });
-
-function nodeKeys(): Signers {
-  run("bank1", "receipt 0 --receipt zero.json");
-  const secret = (node: string) => createPrivateKey(file(`net/nodes/${node}/signing.key`)).export({ format: "jwk" }).d!;
-  const seeds = new Map(["n1", "n2"].map((node) => [node, Buffer.from(secret(node), "base64url")]));
-  return { ledger, lineage: JSON.parse(file("zero.json").toString()).lineage, seeds };
-}
 
 test("receipts crafted under the nodes' own keys get the same verdict", async (t) => {
   const signers = nodeKeys();
