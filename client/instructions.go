@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -21,7 +22,9 @@ type Instruction struct {
 	// FilerRevoked says that the instruction is waiting, but that the key which filed it has been revoked. Nobody can
 	// approve it until a live key renews it. Client.Instruction and Client.Instructions set this.
 	FilerRevoked bool `json:"filer_revoked,omitempty"`
-	Sealed            // of the write's document
+	// GrantsTo is the member to which the write, a note, gives the key of its sealed document. The same two calls set this.
+	GrantsTo string `json:"grants_to,omitempty"`
+	Sealed          // of the write's document
 }
 
 // checkFiler needs a roster that is no newer than the instruction, which may have been approved before a later revocation.
@@ -52,7 +55,36 @@ func decodeInstruction(id string, row []byte) (*Instruction, error) {
 
 // Instruction reads an instruction. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Instruction(ctx context.Context, read Read, id string) (*Instruction, error) {
-	return readOpened(ctx, c, read, trade.KindInstruction, id, func(id string) (*Instruction, error) { return c.savedInstruction(ctx, read, id) }, c.sealer().openInstruction)
+	in, err := readOpened(ctx, c, read, trade.KindInstruction, id, func(id string) (*Instruction, error) { return c.savedInstruction(ctx, read, id) }, c.sealer().openInstruction)
+	if err == nil {
+		_, err = c.nameGrantee(ctx, read, in)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return in, nil
+}
+
+// nameGrantee tells an approver that a note is a grant, which cannot be taken back. It returns the words that it has added.
+func (c *Client) nameGrantee(ctx context.Context, read Read, in *Instruction) (words string, _ error) {
+	if !isNote(in.Details.Op) || in.SealedID == "" {
+		return "", nil
+	}
+	d, err := c.sealer().document(ctx, read, sealing.Name{Kind: trade.KindOf(in.Details.Op), ID: in.SealedID})
+	if d == nil {
+		return "", err
+	}
+	roster, err := c.Roster(ctx, read)
+	if err != nil {
+		return "", err
+	}
+	for _, m := range roster.Members {
+		if d.NoteFor(m.Name) == in.Details.Commitment {
+			in.GrantsTo, words = m.Name, ", which gives its key to "+m.Name+" for good"
+		}
+	}
+	in.Description += words
+	return words, nil
 }
 
 func (c *Client) savedInstruction(ctx context.Context, read Read, id string) (*Instruction, error) {
@@ -87,6 +119,11 @@ func (c *Client) Instructions(ctx context.Context, read Read, query ListQuery) (
 	}
 	for i, item := range page.Items {
 		if in := item.Instruction; in != nil {
+			grant, err := c.nameGrantee(ctx, read, in)
+			if err != nil {
+				return nil, err
+			}
+			page.Items[i].Summary += grant
 			if in.checkFiler(roster); in.FilerRevoked {
 				page.Items[i].Summary += "; " + in.Warning()
 			}

@@ -13,7 +13,7 @@ import (
 
 // MakeParcel encrypts a dossier, or a document with its receipt, to a member or its successor. The result can travel by any channel.
 func (c *Client) MakeParcel(ctx context.Context, member string, p sealing.Parcel) ([]byte, error) {
-	if _, err := c.checkParcel(p); err != nil {
+	if _, err := c.CheckParcel(p); err != nil {
 		return nil, err
 	}
 	roster, err := c.Roster(ctx, Read{})
@@ -41,20 +41,30 @@ type OpenedParcel struct {
 
 // OpenParcel decrypts and verifies a parcel. It asks no node.
 func (c *Client) OpenParcel(file []byte) (*OpenedParcel, error) {
-	keyring := c.keyring.Load()
-	if keyring == nil {
-		return nil, errorf(WrongCall, RuleOldSeeds, "this profile has no seeds, so it can open no parcel")
+	p, err := c.DecryptParcel(file)
+	if err != nil {
+		return nil, err
 	}
-	p, err := keyring.Unpack(file)
-	if errors.Is(err, sealing.ErrNoSecret) {
-		return nil, errorf(WrongCall, RuleOldSeeds, "%v", err)
-	} else if err != nil {
-		return nil, errorf(Refused, "invalid", "%v", err)
-	}
-	return c.checkParcel(p)
+	return c.CheckParcel(p)
 }
 
-func (c *Client) checkParcel(p sealing.Parcel) (*OpenedParcel, error) {
+// DecryptParcel is the first half of OpenParcel, for a caller with limits of its own. Anybody may have written what it returns.
+func (c *Client) DecryptParcel(file []byte) (p sealing.Parcel, err error) {
+	keyring := c.keyring.Load()
+	if keyring == nil {
+		return p, errorf(WrongCall, RuleOldSeeds, "this profile has no seeds, so it can open no parcel")
+	}
+	p, err = keyring.Unpack(file)
+	if errors.Is(err, sealing.ErrNoSecret) {
+		return p, errorf(WrongCall, RuleOldSeeds, "%v", err)
+	} else if err != nil {
+		return p, errorf(Refused, "invalid", "%v", err)
+	}
+	return p, nil
+}
+
+// CheckParcel is the second half of OpenParcel.
+func (c *Client) CheckParcel(p sealing.Parcel) (*OpenedParcel, error) {
 	opened := &OpenedParcel{Evidence: p.Evidence, IsDossier: dossier.Is(p.Evidence), Document: p.Document}
 	if err := opened.verify(c.verifier.Trust()); err != nil {
 		return nil, errorf(Refused, "invalid", "the parcel's evidence does not prove its document: %v", err)

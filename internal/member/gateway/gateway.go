@@ -96,7 +96,7 @@ type Gateway struct {
 }
 
 func allRoutes() []*route {
-	routes := slices.Concat(eventRoutes(), billRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), evidenceRoutes(), readRoutes(), searchRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
+	routes := slices.Concat(eventRoutes(), billRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), evidenceRoutes(), sealingRoutes(), readRoutes(), searchRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
 	for _, r := range routes {
 		if r.preview != nil {
 			routes = append(routes, r.preview)

@@ -23,6 +23,9 @@ func (s *served) sendForetold(t testing.TB, r *route, body object, headers ...st
 	t.Helper()
 	kinds, verb, _ := strings.Cut(strings.TrimPrefix(r.path, "/v1/"), "/")
 	kind := strings.TrimSuffix(kinds, "s")
+	if verb == "grant" { // which is a note
+		verb = "note"
+	}
 	preview := s.exchange(t, r.preview.path, body, headers...)
 	if preview.body["duplicate"] == false && kind != "record" && body["id"] != "shipper1/NONE" {
 		query := url.Values{"kind": {kind}}

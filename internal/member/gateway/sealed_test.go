@@ -42,7 +42,32 @@ func TestSealedDocumentsThroughTheGateway(t *testing.T) {
 	dossier := mustEncode(json.Marshal(w.as("bank1").ok(t, "/v1/bills/dossier", object{"file": file("bill"), "receipt": issue["receipt"]})))
 	expect(t, stranger.ok(t, "/v1/bills/check", object{"id": bill, "file": object{"base64": dossier}}), object{"verdict": "good-title", "live": true})
 
+	w.grants(t, credit)
+	w.parcels(t, dossier, issue["receipt"])
+
 	w.as("bank1").send(t, "/v1/bills/transfer", at(bill, 3, object{"to": "bank5"})).is(t, 424, "not now", client.RuleNoReadingKey, "bank5")
 	w.twice(t, "bank1", "/v1/bills/transfer", at(bill, 3, object{"to": "bank5", "even_if_unreadable": true}))
 	w.twice(t, "bank5", "/v1/bills/surrender", at(sealedID, 4))
+}
+
+func (w *world) grants(t *testing.T, credit string) {
+	bank, grant := w.as("bank1"), object{"id": credit, "to": "shipper4"}
+	sealedID := url.QueryEscape(bank.ok(t, "/v1/credits/show?id="+credit, nil)["sealed_id"].(string))
+	bank.send(t, "/v1/credits/grant", object{"id": credit, "to": ""}, keyHeader, "nobody").is(t, 400, "refused", "malformed", `"to"`)
+	bank.send(t, "/v1/credits/grant", object{"id": credit, "to": "bank5"}, keyHeader, "keyless").is(t, 424, "not now", client.RuleNoReadingKey, "bank5")
+	expect(t, w.as("shipper4").ok(t, "/v1/credits/show?id="+sealedID, nil), object{"unreadable": true})
+	w.twice(t, "bank1", "/v1/credits/grant", grant, keyHeader, "grant")
+	expect(t, w.as("shipper4").ok(t, "/v1/credits/show?id="+sealedID, nil), object{"id": credit, "beneficiary": "bank2:acme"})
+}
+
+func (w *world) parcels(t *testing.T, dossier []byte, receipt any) {
+	sender, reader := w.as("bank1"), w.as("bank3")
+	for _, parts := range []object{{"file": object{"base64": dossier}, "to": "bank3"}, {"file": file("bill"), "receipt": receipt, "to": "bank3"}} {
+		parcel := object{"file": sender.ok(t, "/v1/parcels/make", parts)}
+		expect(t, reader.ok(t, "/v1/parcels/open", parcel), object{"document": []byte("bill"), "is_dossier": parts["receipt"] == nil})
+		sender.send(t, "/v1/parcels/open", parcel).is(t, 400, "refused", client.RuleOldSeeds, "")
+	}
+	sender.send(t, "/v1/parcels/make", object{"file": file("forged"), "receipt": receipt, "to": "bank3"}).is(t, 400, "refused", "invalid", "does not prove")
+	sender.send(t, "/v1/parcels/make", object{"file": file("bill"), "to": "bank3"}).is(t, 400, "refused", "malformed", "receipt")
+	reader.send(t, "/v1/parcels/open", object{"file": file("bill")}).is(t, 400, "refused", "invalid", "no parcel")
 }

@@ -90,6 +90,7 @@ function instructionCard(visit: Visit, instruction: InstructionAtPosition, steps
     "",
     h("div", "row spread", h("h2", "", id), stateBadge(state)),
     h("p", "lead", sentence(instruction.description)),
+    instruction.unreadable && notice("warn", "It is sealed, and we cannot read all of it.", "Each ~S… only stands for a customer or a drawing."),
     facts({
       Document: documentLink(instruction.event.split(".")[0] ?? "", details.document),
       "Builds on": !!instruction.builds_on && `Version ${count(instruction.builds_on)}`,
@@ -99,6 +100,6 @@ function instructionCard(visit: Visit, instruction: InstructionAtPosition, steps
     }),
     details.value_base64 && [h("h3", "", "Its value, read as UTF-8"), h("pre", "", textOf(details.value_base64))],
     obstacle && notice("warn", "You cannot approve it now.", sentence(obstacle)),
-    stepButtons(visit.about, steps.filter(({ allowed }) => allowed), (_, form) => ({ form: details.commitment || details.issued ? form : { ...form, fields: [] }, given: { id, version } })),
+    stepButtons(visit.about, steps.filter(({ allowed }) => allowed), (_, form) => ({ form: (details.commitment && !instruction.grants_to) || details.issued ? form : { ...form, fields: [] }, given: { id, version } })),
   );
 }

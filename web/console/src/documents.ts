@@ -6,6 +6,7 @@ import { reimbursementForm, paidBillForm, possessionForm, reissueForm } from "./
 import { checkDocument } from "./evidence";
 import { emptyPage, live, pager, placeOf, type Visit } from "./live";
 import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
+import { openParcel, type Sealed, sealedNotice, sharingButtons, twinNotice, twinOf } from "./sealing";
 import { clockWarning, creditBadge, drawingState, stateBadge } from "./standing";
 import { barredSteps, loadSteps, stepButtons } from "./steps";
 import { historyLoader, timeline } from "./timeline";
@@ -14,7 +15,8 @@ import { bytesOf, count, percent, plural, textOf } from "./words";
 export function documentPage(visit: Visit): Content {
   const kind = (Object.keys(kinds) as Kind[]).find((known) => known === visit.query.get("kind")) ?? "bill";
   const id = visit.query.get("id");
-  return [h("h1", "", "Look up a document"), card("", search(kind, id ?? "")), id && found(visit, kind, id)];
+  const parcel = visit.about.token === "write" && button("Open a parcel", "", openParcel);
+  return [h("div", "row spread", h("h1", "", "Look up a document"), parcel), card("", search(kind, id ?? "")), id && found(visit, kind, id)];
 }
 
 function search(kind: Kind, id: string): Content {
@@ -53,16 +55,18 @@ function shown(visit: Visit, kind: Kind, id: string): Content {
   const loadHistory = historyLoader(visit, kind, id);
   async function load() {
     // The position moves with every write to the ledger, and would redraw the page for nothing.
-    const { position: _, ...state } = await get<{ position: number; events: number; id?: string }>(`${kind}s/show`, { id });
-    const [history, steps, drawings, waiting] = await Promise.all([
+    const { position: _, ...state } = await get<{ position: number; events: number } & Partial<Sealed>>(`${kind}s/show`, { id });
+    const [history, steps, drawings, waiting, twin] = await Promise.all([
       loadHistory(state.events),
       kind === "record" ? [] : loadSteps(visit.about, { kind, id }),
       kind === "credit" && loadDrawings(visit, id),
       waitingFor(visit.about, kind, state.id ?? id),
+      id === state.sealed_id ? twinOf(kind, state as Sealed) : undefined,
     ]);
-    return { state: state as unknown, history, steps, drawings, waiting };
+    return { state: state as unknown, history, steps, drawings, waiting, twin };
   }
-  return live(visit, 3, load, ({ state, history, steps, drawings, waiting }) => [
+  return live(visit, 3, load, ({ state, history, steps, drawings, waiting, twin }) => [
+    twinNotice(twin),
     waiting.map(waitingNotice),
     kind === "bill" && billCard(visit, state as BillAtPosition, steps),
     kind === "credit" && creditCard(visit, state as CreditAtPosition, steps),
@@ -83,36 +87,45 @@ const heading = (kind: Kind, id: string, state?: Content) =>
 
 const commitment = (hash: string) => quiet("Commitment to its content: ", h("code", "", hash));
 
-/** basis is what a step builds on. A write is held to the version that the page has shown, if it names one. */
-const basis = (step: Step, { id, version }: { id: string; version: number }) => ({ given: step.names_version ? { id, version } : { id } });
+/** namedIn keeps to a sealed id that the page was opened by, since the number may be a twin's too. */
+const namedIn = ({ query }: Visit, { id, sealed_id }: Sealed) => (sealed_id && query.get("id")?.trim() === sealed_id ? sealed_id : id);
 
-function billCard({ about }: Visit, bill: BillAtPosition, steps: Step[]): Content {
+/** basis is what a step builds on. A write is held to the version that the page has shown, if it names one. */
+const basis = (step: Step, id: string, version: number) => ({ given: step.names_version ? { id, version } : { id } });
+
+function billCard(visit: Visit, bill: BillAtPosition, steps: Step[]): Content {
+  const [{ about }, id] = [visit, namedIn(visit, bill)];
   const reissue = { form: reissueForm, given: { number: bill.id.slice(bill.id.indexOf("/") + 1), version: bill.version } };
   const titleStays = (step: Step) => step.event === "bill.take" && bill.endorsee && !bill.offer?.endorse;
   const voidsPaidBill = (step: Step) => step.event === "bill.accept" && bill.state === "surrendered-for-amendment" && !!bill.paid?.length;
-  const usual = (step: Step) => ({ ...basis(step, bill), form: titleStays(step) ? possessionForm : voidsPaidBill(step) ? paidBillForm : undefined });
+  const usual = (step: Step) => ({ ...basis(step, id, bill.version), form: titleStays(step) ? possessionForm : voidsPaidBill(step) ? paidBillForm : undefined });
   return card(
     "",
     heading("bill", bill.id, stateBadge(bill.state)),
+    sealedNotice(bill),
     clockWarning(bill.clocks_disagree),
     facts({ ...billFacts(bill, bill.offer_lapsed), Version: count(bill.version) }),
-    h("div", "row spread", commitment(bill.commitment), button("Check a document", "small", () => checkDocument(bill.id))),
+    h("div", "row spread", commitment(bill.commitment), button("Check a document", "small", () => checkDocument(id))),
     stepButtons(about, steps, (step) => (step.event === "bill.issue" ? reissue : usual(step))),
-    barredSteps(about, { kind: "bill", id: bill.id }),
+    sharingButtons(about, "bill", id, bill, steps),
+    barredSteps(about, { kind: "bill", id }),
   );
 }
 
-function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): Content {
+function creditCard(visit: Visit, credit: CreditAtPosition, steps: Step[]): Content {
+  const [{ about }, id] = [visit, namedIn(visit, credit)];
   const [pending, ...terms] = pendingChange(credit);
   return card(
     "",
     heading("credit", credit.id, creditBadge(credit.state, credit.expired)),
+    sealedNotice(credit),
     clockWarning(credit.clocks_disagree),
     pending && notice("warn", pending, [...terms, "Until it takes effect, the terms below bind."].join(" ")),
     facts({ ...creditFacts(credit, credit.expired), Version: count(credit.version) }),
     commitment(credit.commitment),
-    stepButtons(about, steps, (step) => basis(step, credit)),
-    barredSteps(about, { kind: "credit", id: credit.id }),
+    stepButtons(about, steps, (step) => basis(step, id, credit.version)),
+    sharingButtons(about, "credit", id, credit, steps),
+    barredSteps(about, { kind: "credit", id }),
   );
 }
 

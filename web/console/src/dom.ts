@@ -94,14 +94,24 @@ export function explain(error: unknown, labels = new Map<string, string>()): HTM
     const open = link(address("approval", { id: instruction }), "Open the instruction");
     return rule === "awaiting-approval" ? notice("info", "It awaits approval.", sentence(detail), " ", open) : notice("warn", "It was cancelled.", sentence(detail), " ", open);
   }
+  if (rule === "twin") return twinWarning(detail);
+  if (rule === "unreadable") return notice("warn", "It is sealed, and we cannot read all of it.", sentence(detail));
   const lead = status === 404 ? "Not found." : { refused: "Refused.", "not now": "Not now.", unknown: "The outcome is not known." }[result];
   const cause = status === 400 ? detail.replace(/"\/?(\w+)"/g, (quoted, name: string) => (labels.has(name) ? `"${labels.get(name)}"` : quoted)) : detail;
   return notice(result === "refused" && status !== 404 ? "bad" : "warn", lead, sentence(cause));
 }
 
-/** download saves a JSON value as a file. */
+/** twinWarning leads to each sealed document of the number, since only its sealed id tells it from the other. */
+function twinWarning(detail: string): HTMLElement {
+  const kind = /the number of (bill|credit) /.exec(detail)?.[1] ?? "bill";
+  const links = (detail.match(/[a-z0-9-]+\/~s[A-Z2-7]{20}/g) ?? []).map((id) => [" ", link(address("document", { kind, id }), `Open ${id}`)]);
+  return notice("bad", "This number has a twin. Do not pay or release goods on either.", sentence(detail), links);
+}
+
+/** download saves bytes, or a JSON value, as a file. */
 export function download(name: string, value: unknown): void {
-  const href = URL.createObjectURL(new Blob([JSON.stringify(value, null, 2) + "\n"], { type: "application/json" }));
+  const [content, type] = value instanceof Uint8Array ? [value.slice(), "octet-stream"] : [JSON.stringify(value, null, 2) + "\n", "json"];
+  const href = URL.createObjectURL(new Blob([content], { type: `application/${type}` }));
   h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -52,6 +52,7 @@ export function checkDocument(id: string): void {
       verdict === "good-title" && notice("title", "This is the bill's live document.", `The bill was free at ${moment(Date.now())}. See below whose it was.`),
       verdict === "locked" && notice("warn", "The bill is not free.", `This is its live document, but it is ${lock === "taken" ? "sold, and awaits payment" : lock}.`),
       verdict === "wrapped" && notice("warn", "Only a part of this file is proved.", 'The bill is the "document" inside it. Anyone may have written the rest, so read and check that document alone.'),
+      verdict === "unreadable" && notice("warn", "The bill is sealed, and we cannot read all of it.", "So nothing shows good title. Ask its holder for a dossier, which has its key."),
       verdict === "not-live" && notice("bad", "This document is no longer live.", `It is ${stateName(state).toLowerCase()}.`),
       live && facts({ State: stateBadge(state), ...billFacts(bill, bill.offer_lapsed) }),
       h("div", "row", again, dossierButton(id, parts)),

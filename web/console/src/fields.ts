@@ -71,10 +71,10 @@ export function either<const Name extends string>(name: Name, label: string, no:
 
 const inBlank = "In blank: whoever holds it";
 
-export function member<const Name extends string>(name: Name, label: string): Field<Name> {
+export function member<const Name extends string>(name: Name, label: string, wording: Wording = {}): Field<Name> {
   return (members) => {
     const choice = memberChoice(members);
-    return { name, label, content: labelled(label, choice, {}), read: () => unlessEmpty(name, choice.value) };
+    return { name, label, content: labelled(label, choice, wording), read: () => unlessEmpty(name, choice.value) };
   };
 }
 
@@ -90,7 +90,7 @@ export function party<const Name extends string>(name: Name, label: string, word
       if (reference && ["", inBlank].includes(choice.value)) throw new Unsendable(`Choose the member whose customer "${reference}" is, or clear that reference.`);
       return choice.value === inBlank ? { blank: true } : unlessEmpty(name, choice.value, reference && `:${reference}`);
     }
-    const parts = [labelled(label, choice, wording), labelled("Its customer", customer, { hint: "An account number, which every member can read." })];
+    const parts = [labelled(label, choice, wording), labelled("Its customer", customer, { hint: "An account number, which every member can read unless the document is sealed." })];
     return { name, label, content: h("div", "party", parts), read };
   };
 }

@@ -10,6 +10,7 @@ import { forget, keep, senderOf, type Write } from "./unfinished";
 import { count, moment, plural, sentence } from "./words";
 
 const randomText = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+const sealedReaders = "Every member sees the step and the members that it names, but the document's number and customers are sealed. It";
 const buttons = (...content: Content[]) => h("div", "row", content);
 
 /** begin opens the form of an event. given is the part of its body that the page has fixed, such as the version that it shows. */
@@ -87,8 +88,10 @@ export class Signing {
       files.length > 0 && h("p", "", `With ${plural(files.length, "file")}: ${files.join(", ")}.`),
       effects(preview),
       !!expiry && expiry < Date.now() && notice("warn", "Its last day is past.", `Under these terms the credit expired on ${moment(expiry)}.`),
+      write.path.endsWith("/grant") && notice("warn", `This gives ${write.body.to} the key, for good.`, "It can then read the document's number, customers and references, also those to come."),
+      preview.unreadable && notice("warn", "It is sealed, and we cannot read all of it.", "Each ~S… only stands for a customer or a drawing."),
       caution && notice("warn", "Caution.", caution),
-      quiet(`Key ${about.key} of ${about.name} will sign this. Every member can read it, and it cannot be removed.`),
+      quiet(`Key ${about.key} of ${about.name} will sign this. ${preview.sealed_id ? sealedReaders : "Every member can read it, and it"} cannot be removed.`),
       buttons(
         dialog.closer(this.stored ? "Close" : "Cancel"),
         back && button("Back", "", back),

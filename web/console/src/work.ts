@@ -77,7 +77,7 @@ function columns<Listed extends Item>(heading: string, more: (item: Listed) => C
     ["Kind", (item) => capital(item.kind), "optional"],
     ["Document", (item) => documentLink(item.bill ? "bill" : "credit", item.id)],
     ["State", ({ bill, credit, drawing, expired }) => [bill && stateBadge(bill.state), credit && creditBadge(credit.state, expired), drawing && drawingState(drawing)]],
-    [heading, (item) => [particulars(item), clockWarning(item.clocks_disagree), more(item)], "half"],
+    [heading, (item) => [particulars(item), item.unreadable && notice("warn", "It is sealed, and we cannot read all of it."), clockWarning(item.clocks_disagree), more(item)], "half"],
   ];
 }
 

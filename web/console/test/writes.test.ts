@@ -518,6 +518,6 @@ test("a credit takes its terms from its MT700, and each file of a presentation v
 
 test("the console has made each of the gateway's events", async () => {
   const { paths } = (await (await fetch(`${issuer.url}/openapi.json`)).json()) as { paths: object };
-  const events = Object.keys(paths).flatMap((path) => /^\/v1\/preview\/((?!records).*)/.exec(path)?.slice(1) ?? []);
+  const events = Object.keys(paths).flatMap((path) => /^\/v1\/preview\/((?!records|\w+\/grant).*)/.exec(path)?.slice(1) ?? []); // sealed.test.ts makes the grants
   assert.deepEqual(events.filter((path) => !written.has(`/v1/${path}`)), []);
 });
