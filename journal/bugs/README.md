@@ -634,6 +634,7 @@ Bills, credits, documents and bulk issue.
 - [Sealing leaves three gaps (open)](trade/sealing-leaves-three-gaps.md)
 - [The check for twins could tell a rival's node a sealed number](trade/a-twin-check-told-rivals-the-number.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
+- [An approver could not see that a note was a grant](trade/a-grant-passed-for-a-note.md)
 - [A member's first filing of a presentation stopped followers](trade/a-first-filing-stopped-followers.md)
 
 ## Governance
