@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -56,7 +57,13 @@ func (c *judgedCase) judge() (verdict, error) {
 		}
 		return verdict{Outcome: "a failure with no reason"}, err
 	}
-	_, unreadable := trade.ParseEvent(p.Write)
+	event, unreadable := trade.ParseEvent(p.Write)
+	if unreadable == nil && trade.IsSealed(event.Document) { // The other verifier shows no token.
+		event, _ = sealing.View(sealing.NoKeys).Event(event)
+		shown := factsOf(p)
+		shown.Ref, shown.Holder = event.Ref, event.Holder.String()
+		return verdict{Outcome: "valid", Proved: shown, Readable: true}, nil
+	}
 	return verdict{Outcome: "valid", Proved: factsOf(p), Readable: unreadable == nil}, nil
 }
 

@@ -41,8 +41,18 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
   const party = () => (random(4) > 0 ? concatBytes(name(), text(pick(random, ["", "c-7"]), 64)) : zeros(1));
   const hash = () => mostly(commitment, zeros(32));
   const optionalHash = () => (random(2) > 0 ? concatBytes(Uint8Array.of(1), hash()) : zeros(1));
+  const seals = random(4) === 0;
+  const number = (letter: string, index: number) =>
+    seals
+      ? `~s${letter}${numbered(index).replace(/\d/g, (digit) => "ABCDEFGHIJ"[+digit]!)}`.padEnd(22, "Z")
+      : letter + numbered(index);
+  const sized = (limit: number) => encodeText("x".repeat(mostly(9, 0, limit, limit + 1)));
+  const label = () => concatBytes(zeros(32), sized(255));
+  const firstIssue = () => (mostly(seals, !seals) ? concatBytes(Uint8Array.of(4), label()) : zeros(0));
+  const envelope = () =>
+    mostly(seals && random(2) > 0, true) ? concatBytes(Uint8Array.of(5), sized(16_384)) : zeros(0);
   const id = (index = 0) =>
-    text(`shipper1/A${numbered(index)}`, 109, "A/A", "a/", "a/a", "a/ A", "a".repeat(200), "a".repeat(201));
+    text(`shipper1/${number("A", index)}`, 109, "A/A", "a/", "a/a", "a/ A", "a".repeat(200), "a".repeat(201));
   const share = () => uint(5, 10n ** 12n);
   const limits = () => concatBytes(uint(5, 253402300799999n), share());
   const drawing = () => text("D1", 100);
@@ -70,12 +80,19 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
   const addition = (field: () => Uint8Array) => () =>
     random(2) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(4, 5)), field());
   function newBill(index: number): Uint8Array {
-    const id = text(`shipper1/B${numbered(index)}`, 109, "shipper2/B", "shipper1/A0000");
-    return concatBytes(id, flag(), index === 0 ? hash() : zeros(32).fill(index), party(), party());
+    const id = text(`shipper1/${number("B", index)}`, 109, "shipper2/B", "shipper1/A0000");
+    const flags = random(2) + (mostly(seals, !seals) ? 2 : 0) + (random(4) === 0 ? 4 : 0);
+    const terms = [Uint8Array.of(mostly(flags, 8)), index === 0 ? hash() : zeros(32).fill(index), party(), party()];
+    return concatBytes(
+      id,
+      ...terms,
+      flags & 2 ? label() : zeros(0),
+      flags & 4 ? list(64, () => text("c-7", 64)) : zeros(0),
+    );
   }
 
   const payloads: Record<number, (() => Uint8Array)[]> = {
-    0x01: [hash, flag, party, party],
+    0x01: [hash, flag, party, party, firstIssue],
     0x02: [party],
     0x03: [party, party, flag],
     0x05: [party],
@@ -89,7 +106,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x0f: [party],
     0x12: [bills, () => list(99, newBill)],
     0x13: [party, party, flag],
-    0x20: [hash, party, name, name, name, limits],
+    0x20: [hash, party, name, name, name, limits, firstIssue],
     0x23: [hash, limits],
     0x27: [optionalHash, drawing, share, bills],
     0x28: [drawing, bills, addition(() => concatBytes(text("c-7", 64), random(2) > 0 ? zeros(1) : zeros(0)))],
@@ -134,7 +151,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       Uint8Array.of(op),
       id(op === 0x12 ? mostly(999, 0) : 0),
       reference,
-      ...(reference.length === 1 ? [uint(1)] : []),
+      ...(reference.length === 1 ? [uint(seals ? mostly(0, 1) : 1)] : []),
     ];
     return [
       uint(9),
@@ -144,6 +161,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       ...(payloads[op] ?? []).map((field) => field()),
       inNameOf(),
       approval(),
+      envelope(),
     ];
   }
   function handover(): Uint8Array[] {
