@@ -39,7 +39,7 @@ func TestGateway(t *testing.T) {
 		w.cargo(t)
 		w.search(t)
 		for _, r := range allRoutes() {
-			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
+			if _, ok := succeeded.Load(r.path); !ok && r.media == "" && !needsSealing(r) {
 				t.Errorf("%s was never used", r.path)
 			}
 		}

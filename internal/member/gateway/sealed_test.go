@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,11 +44,23 @@ func TestSealedDocumentsThroughTheGateway(t *testing.T) {
 	expect(t, stranger.ok(t, "/v1/bills/check", object{"id": bill, "file": object{"base64": dossier}}), object{"verdict": "good-title", "live": true})
 
 	w.grants(t, credit)
+	w.twice(t, "bank1", "/v1/bills/grant", object{"id": bill, "to": "shipper4"}, keyHeader, "grant")
+	expect(t, w.as("shipper4").ok(t, "/v1/bills/show?id="+url.QueryEscape(sealedID), nil), object{"id": bill})
 	w.parcels(t, dossier, issue["receipt"])
+	for _, r := range allRoutes() {
+		if _, ok := succeeded.Load(r.path); !ok && needsSealing(r) {
+			t.Errorf("%s was never used", r.path)
+		}
+	}
 
 	w.as("bank1").send(t, "/v1/bills/transfer", at(bill, 3, object{"to": "bank5"})).is(t, 424, "not now", client.RuleNoReadingKey, "bank5")
 	w.twice(t, "bank1", "/v1/bills/transfer", at(bill, 3, object{"to": "bank5", "even_if_unreadable": true}))
 	w.twice(t, "bank5", "/v1/bills/surrender", at(sealedID, 4))
+}
+
+// needsSealing tells whether a route is of use only once members seal, which none does in TestGateway.
+func needsSealing(r *route) bool {
+	return slices.ContainsFunc(sealingRoutes(), func(s *route) bool { return r.path == s.path || s.preview != nil && r.path == s.preview.path })
 }
 
 func (w *world) grants(t *testing.T, credit string) {
@@ -66,6 +79,7 @@ func (w *world) parcels(t *testing.T, dossier []byte, receipt any) {
 		parcel := object{"file": sender.ok(t, "/v1/parcels/make", parts)}
 		expect(t, reader.ok(t, "/v1/parcels/open", parcel), object{"document": []byte("bill"), "is_dossier": parts["receipt"] == nil})
 		sender.send(t, "/v1/parcels/open", parcel).is(t, 400, "refused", client.RuleOldSeeds, "")
+		reader.send(t, "/v1/parcels/open", parcel, "Authorization", "Bearer "+testTokens.Read).is(t, 403, "refused", "scope", "")
 	}
 	sender.send(t, "/v1/parcels/make", object{"file": file("forged"), "receipt": receipt, "to": "bank3"}).is(t, 400, "refused", "invalid", "does not prove")
 	sender.send(t, "/v1/parcels/make", object{"file": file("bill"), "to": "bank3"}).is(t, 400, "refused", "malformed", "receipt")
