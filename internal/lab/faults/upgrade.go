@@ -72,8 +72,8 @@ func upgrade(l *local, round int) {
 // awaitsUpgrades tells whether a retired node runs this build, and more than half of the voters run the last release.
 // Those do not tell it whether they are keepers, so it must stay until enough of them are upgraded, and no longer.
 func (l *local) awaitsUpgrades(retiree string) bool {
-	l.machines.mutex.Lock()
-	defer l.machines.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	upgraded := slices.DeleteFunc(slices.Clone(l.voters), func(name string) bool { return l.dated[name] })
 	return !l.dated[retiree] && 2*len(upgraded) < len(l.voters)
 }
