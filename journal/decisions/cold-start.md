@@ -31,5 +31,6 @@ We did not separate cold caches and tables of keys from the rest of the slow fir
 
 ## Larger requests
 
-Once a client's oldest write has waited 300 ms, its new writes share a request for an eighth of that age, and at most 60 ms. With ten cores for four voters and their clients, that took a drain from 3.0, 2.6, 3.0 and 3.0 s to 2.4, 2.4, 3.0 and 3.0 s.
-On the separate machines it gained nothing that three runs can show. We kept it for machines that are short of processors.
+In [this patch](cold-start.patch), once a client's oldest write has waited 300 ms, its new writes share a request for an eighth of that age, and at most 60 ms. With ten cores for four voters and their clients, that took a drain from 3.0, 2.6, 3.0 and 3.0 s to 2.4, 2.4, 3.0 and 3.0 s.
+On the separate machines it gained nothing that three runs can show. We first kept it for machines that are short of processors.
+But it also delays new writes by 60 ms wherever every answer is slow, with no backlog at all: `TestWaitsThatOthersCauseDoNotChokeAClient` then failed one run in ten. So we took it out.
