@@ -116,6 +116,7 @@ type Client struct {
 	network    network
 	writer     writer
 	gets       gets
+	resets     provenResets
 	followed   recentlyFollowed
 	book       bookFile
 	boxes      sync.Pool // of remindedBox

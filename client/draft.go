@@ -49,7 +49,7 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 	if !known {
 		return nil, errorf(WrongCall, RuleForbidden, "%s is not a member, and so has no governance key", c.profile.Name)
 	}
-	d := c.newDraft(member.GovernanceKey(), now, w)
+	d := c.newDraft(member.GovernanceKey(), now, roster.TimeResets, w)
 	if w.Op == governance.OpVote || w.Op == governance.OpWithdraw {
 		p, err := c.Proposal(ctx, Read{}, w.Document)
 		if err != nil {
@@ -101,7 +101,7 @@ func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32,
 	if err != nil {
 		return nil, err
 	}
-	d := c.newDraft(key, now, write)
+	d := c.newDraft(key, now, roster.TimeResets, write)
 	d.Keys = shown
 	return d, nil
 }
@@ -115,10 +115,10 @@ func (c *Client) rosterAndTime(ctx context.Context) (*governance.Roster, entry.T
 	return roster, c.network.presentTime(read.Time), err
 }
 
-func (c *Client) newDraft(key governance.Key, now entry.Time, w entry.Write) *Draft {
+func (c *Client) newDraft(key governance.Key, now entry.Time, resets uint64, w entry.Write) *Draft {
 	return &Draft{
 		Format: DraftFormat, Ledger: c.genesis.ID(), Member: c.profile.Name, KeyNumber: key.Number, Key: key.Public,
-		Expiry: protocol.PlainExpiry(now.Add(DraftLifetime)), Writes: []DraftWrite{{Body: w.Body()}},
+		Expiry: protocol.PlainExpiry(now.Add(DraftLifetime)), Resets: resets, Writes: []DraftWrite{{Body: w.Body()}},
 	}
 }
 

@@ -30,6 +30,8 @@ type Draft struct {
 	KeyNumber uint32        `json:"key_number"`
 	Key       sig.PublicKey `json:"key,omitzero"` // Sign fills it in, if the draft was prepared without the ledger
 	Expiry    entry.Time    `json:"expiry"`
+	// Resets counts the votes that have taken ledger time back. A draft that is prepared without the ledger has none.
+	Resets uint64 `json:"resets,omitempty"`
 	// Writes ends with the act. Before a proposal come the proofs of its cards. Each is a request of its own.
 	Writes []DraftWrite `json:"writes"`
 	// Subject is the proposal that a vote or a withdrawal names by its hash.
@@ -108,7 +110,7 @@ func (d *Draft) addsKey() bool {
 // Request returns the request of one write.
 func (d *Draft) Request(index int) *entry.Request {
 	w := d.Writes[index]
-	return &entry.Request{Member: d.Member, Key: d.KeyNumber, Expiry: d.Expiry, Signature: w.Signature, Bodies: [][]byte{w.Body}}
+	return &entry.Request{Member: d.Member, Key: d.KeyNumber, Expiry: d.Expiry, Signature: w.Signature, Bodies: [][]byte{w.Body}, Extras: entry.Extras{Resets: d.Resets}}
 }
 
 // Sign signs every write, if the draft is for this ledger, member and key. now is by the signer's clock, and keeps

@@ -55,5 +55,5 @@ func (c *Client) draftUnseen(w entry.Write) error {
 	if w.Op != governance.OpChangeKeys {
 		return errorf(WrongCall, "no-key", "%v", c.stranded)
 	}
-	return errUnsigned(&Unsigned{Draft: c.newDraft(governance.Key{Number: c.profile.GovernanceKeyNumber}, entry.TimeOf(time.Now()), w)})
+	return errUnsigned(&Unsigned{Draft: c.newDraft(governance.Key{Number: c.profile.GovernanceKeyNumber}, entry.TimeOf(time.Now()), 0, w)})
 }

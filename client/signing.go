@@ -112,7 +112,7 @@ func (f *flight) draft() sig.Signer {
 	}
 	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Extras: f.Extras, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
 	if f.Extras.Serial.Number > 0 { // the ledger takes extras
-		f.request.Clock = f.link.node.clockToSign()
+		f.request.Clock, f.request.Resets = f.link.node.clockToSign(), c.resetsToSign(f.Extras.Serial)
 	}
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)

@@ -10,6 +10,8 @@ type Extras struct {
 	// GuardUntil makes the request a guard, which needs a Serial. Once a guard is saved, no request of its client with a lower
 	// number is saved on the same subjects. The last such request that the client knows of expires at this time.
 	GuardUntil Time
+	// Resets is how many votes the signer knows to have taken ledger time back. A later one does not revive the request.
+	Resets uint64
 }
 
 // Serial places a request among those of one client. The zero value is none.
@@ -40,6 +42,7 @@ const (
 	hasClock = 1 << iota
 	hasSerial
 	hasGuardUntil
+	hasResets
 )
 
 // append appends nothing for no extras. Times go as their distance from the expiry, which takes half the bytes.
@@ -60,13 +63,17 @@ func (x Extras) append(b []byte, expiry Time) []byte {
 		b[flags] |= hasGuardUntil
 		b = binary.AppendVarint(b, int64(expiry-x.GuardUntil))
 	}
+	if x.Resets != 0 {
+		b[flags] |= hasResets
+		b = AppendUint(b, x.Resets)
+	}
 	return b
 }
 
 // extras reads extras that have at least one part.
 func (r *Reader) extras(expiry Time) (x Extras) {
 	flags := r.Byte()
-	if flags == 0 || flags > hasClock|hasSerial|hasGuardUntil || flags&(hasSerial|hasGuardUntil) == hasGuardUntil {
+	if flags == 0 || flags > hasClock|hasSerial|hasGuardUntil|hasResets || flags&(hasSerial|hasGuardUntil) == hasGuardUntil {
 		r.Failf("its extras have the flags %d", flags)
 	}
 	if flags&hasClock != 0 {
@@ -80,6 +87,11 @@ func (r *Reader) extras(expiry Time) (x Extras) {
 	}
 	if flags&hasGuardUntil != 0 {
 		x.GuardUntil = r.timeBefore(expiry)
+	}
+	if flags&hasResets != 0 {
+		if x.Resets = r.Uint(); x.Resets == 0 {
+			r.Failf("its extras count 0 resets")
+		}
 	}
 	return x
 }

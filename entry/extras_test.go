@@ -17,7 +17,7 @@ func TestTheSignatureCoversEachPartOfTheExtrasButABareSerial(t *testing.T) {
 	seen := map[string]entry.Extras{}
 	for _, x := range []entry.Extras{
 		{}, {Clock: 5}, {Clock: 6}, {Serial: one, GuardUntil: 5}, {Serial: one, GuardUntil: 6}, {Serial: two, GuardUntil: 5},
-		{Serial: other, GuardUntil: 5}, {Clock: 5, Serial: one, GuardUntil: 5},
+		{Serial: other, GuardUntil: 5}, {Clock: 5, Serial: one, GuardUntil: 5}, {Resets: 1}, {Resets: 2},
 	} {
 		message := string(requestWith(x).AppendMessage(nil, entry.ID{}))
 		if earlier, again := seen[message]; again {
@@ -47,7 +47,7 @@ func TestAParsedRequestKeepsNoExtrasOfTheOneBefore(t *testing.T) {
 }
 
 func TestTheLargestSealsFitBesideTheLargestBodies(t *testing.T) {
-	q := requestWith(entry.Extras{Clock: 1, Serial: entry.Serial{Number: 1<<64 - 1}, GuardUntil: 1})
+	q := requestWith(entry.Extras{Clock: 1, Serial: entry.Serial{Number: 1<<64 - 1}, GuardUntil: 1, Resets: 1<<64 - 1})
 	q.Member, q.Key, q.Expiry = string(bytes.Repeat([]byte("m"), entry.MaxNameLength)), 1<<32-2, 1<<63-2
 	omitted := make([]entry.Omitted, entry.MaxWrites-1)
 	for i := range omitted {

@@ -73,6 +73,7 @@ Elections, replication, changes of the voters and ledger time.
 - [The vote that undoes a leap also undid refusals](consensus/refusal-undone-with-a-leap.md)
 - [Slow voters backdated the start of a deadline](consensus/slow-date-starts-a-deadline.md)
 - [The vote on time revived a copy that its client had forgotten](consensus/time-vote-revives-a-stray.md)
+- [A dishonest node could renumber an expired copy after a vote on time](consensus/expired-copy-renumbered.md)
 - [A deadline ran from a leapt date](consensus/leapt-date-starts-a-deadline.md)
 - [One fast member could hold up the vote on its own removal](consensus/fast-member-blocks-its-removal.md)
 - [One fast voter and two fast members moved ledger time five hours ahead](consensus/path6-undone-jump-leaps-time.md)

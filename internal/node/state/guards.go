@@ -37,6 +37,8 @@ var errUnnumbered = rules.NotNow("unnumbered", "a vote has taken ledger time bac
 // checkResets denies a request that may have been sent before a vote last took ledger time back. Its client may have seen it expire.
 func (m *Machine) checkResets(s *signed) *rules.Denial {
 	switch number := s.extras.Serial.Number; {
+	case number > 0 && s.extras.Clock != 0 && s.extras.Resets < m.tip.clocks.Resets:
+		return CutShort // unlike a draft, it can be signed anew
 	case number >= protocol.NumberBase(m.tip.clocks.Resets):
 		return nil
 	case number == 0:

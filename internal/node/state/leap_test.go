@@ -1,13 +1,13 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -42,7 +42,7 @@ func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
 	if revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 7}}) == nil {
 		t.Error("the copy is saved")
 	}
-	if denial := revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 1<<52 + 7}}); denial != nil {
+	if denial := revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 1<<52 + 7}, Resets: 1}); denial != nil {
 		t.Errorf("a request that is numbered after the vote meets %v", denial)
 	}
 	if denial := revivedCopy(t, entry.Extras{}); denial != errUnnumbered {
@@ -51,12 +51,50 @@ func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
 }
 
 func TestNoNodeCanRenumberACopyThatHasExpired(t *testing.T) {
-	known.Bug(t, "expired-copy-renumbered", func() error {
-		if revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 7}}, func(q *entry.Request) { q.Serial.Number += 1 << 52 }) == nil {
-			return known.Symptom("the copy is saved under a number that its client never gave it")
+	renumber := func(q *entry.Request) { q.Serial.Number += 1 << 52 }
+	for _, extras := range []entry.Extras{{}, {Serial: entry.Serial{Number: 7}}, {Clock: startTime.Add(leapLength), Serial: entry.Serial{Number: 7}}} {
+		if revivedCopy(t, extras, renumber) == nil {
+			t.Errorf("%+v: the copy is saved under a number that its client never gave it", extras)
 		}
-		return nil
-	})
+		if denial := revivedCopy(t, extras, renumber, func(q *entry.Request) { q.Resets = 1 }); denial == nil || denial.Rule != "bad-signature" {
+			t.Errorf("%+v: a forged count meets %v", extras, denial)
+		}
+	}
+}
+
+// afterALeapIsUndone has had a leap of a year.
+func afterALeapIsUndone(t *testing.T) *chain {
+	c := newChain(t, nil)
+	c.leap(365 * 24 * time.Hour)
+	c.pass(governance.Action{ResetTime: true})
+	c.setClocks(false, 0)
+	return c
+}
+
+func TestNoFollowerTakesARequestThatHadExpiredBeforeAReset(t *testing.T) {
+	c := afterALeapIsUndone(t)
+	for resets := range uint64(2) {
+		q := c.requestWith("shipper1", c.now.Add(time.Minute), entry.Extras{Resets: resets}, issue(1, "bank1"))
+		if err := c.follow(append(new(q.Header(c.now, nil)).Append(nil), q.Bodies[0]...)); (err == nil) != (resets == 1) {
+			t.Errorf("an entry that counts %d resets gives %v", resets, err)
+		}
+	}
+}
+
+// A draft has no clock, and gets its number when it is submitted.
+func TestADraftNeedsTheCountOfResetsOnlyIfTheLeapHasPassedItsExpiry(t *testing.T) {
+	c := afterALeapIsUndone(t)
+	submit := func(bill int, life time.Duration, resets uint64) *rules.Denial {
+		q := c.requestWith("shipper1", c.now.Add(life), entry.Extras{Resets: resets}, issue(bill, "bank1"))
+		q.Serial.Number = 1<<52 + 7
+		return c.build(c.PrepareRequest(q))[0].Denial
+	}
+	if denial := submit(1, time.Hour, 0); denial == nil || !denial.Final || !strings.Contains(denial.Error(), `"resets": 1`) {
+		t.Errorf("without the count it meets %v", denial)
+	}
+	if with, outliving := submit(1, time.Hour, 1), submit(2, 366*24*time.Hour, 0); with != nil || outliving != nil {
+		t.Errorf("with the count it meets %v, and if it outlives the leap %v", with, outliving)
+	}
 }
 
 func TestNoDeadlineRunsFromALeaptDate(t *testing.T) {

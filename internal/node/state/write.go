@@ -62,6 +62,8 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 		denial := rules.Refuse(ruleExpired, "the request expired at %v, and the date is %v", s.expiry, now)
 		denial.Final = m.tip.time > s.expiry
 		return denial
+	case s.extras.Resets < m.tip.clocks.Resets && m.tip.clocks.Peak > s.expiry:
+		return rules.Refuse(ruleExpired, "the request expired at %v, before a vote took ledger time back, and a new one must be signed with \"resets\": %d", s.expiry, m.tip.clocks.Resets)
 	case w.Op >= entry.FirstGovernanceOp && !key.Governance:
 		return rules.Refuse("wrong-key", "this write needs the governance key of %s, and key %d is a writer key", s.member, s.key)
 	case w.Op < entry.FirstGovernanceOp && key.Governance:

@@ -123,6 +123,23 @@ func TestAnOfferLapsesInAnOutageAndAVoteUndoesThatIfThereWasNone(t *testing.T) {
 	}
 	_, err = buyer.Take(r.within(time.Minute), bill)
 	r.check(err)
+	r.save(r.clientAhead("bank3", 0), "after", "a new client learns of the reset")
+	r.proposeByDraftAfterAReset(buyer)
+}
+
+func (r *rig) proposeByDraftAfterAReset(online *client.Client) {
+	profile := online.Profile()
+	offline, err := client.New(profile, r.Genesis, client.Options{Ephemeral: true, Offline: true})
+	r.check(err)
+	defer offline.Close()
+	_, _, err = offline.Propose(r.within(time.Minute), "drafted", governance.Motion{Action: governance.Action{ResetTime: true}})
+	unsigned, drafted := errors.AsType[*client.Unsigned](err)
+	if !drafted || unsigned.Draft.Resets != 1 {
+		r.t.Fatalf("got %+v, %v", unsigned, err)
+	}
+	r.check(unsigned.Draft.Sign(r.Genesis.ID(), profile.Name, profile.GovernanceKey, entry.TimeOf(time.Now())))
+	_, err = online.SubmitDraft(r.within(time.Minute), unsigned.Draft)
+	r.check(err)
 }
 
 // The ledger was off for the gap. Its voters then fall back to before that, and the buyer's clock is as slow.
