@@ -5,11 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
-// In these stories version 5 gives no wrong verdict, so version 6 must give none, but for a known bug.
+// In these stories version 5 gives no wrong verdict, so version 6 must give none.
 
 // writeAfterAnOutage leaves right dates in the log, and ledger time held before the outage.
 func (s *stage) writeAfterAnOutage(gateways []gateway) {
@@ -160,12 +158,7 @@ func TestVotersRestartAsTheyFallBackFromATimeThatNoClockEntryHas(t *testing.T) {
 		s.setClocks(0)
 		s.restart(1, 2)
 		s.runFor(3 * time.Second)
-		known.Bug(t, "restart-in-a-fall-back", func() error {
-			if s.verdictOn(gap/2, 0) == isOpen {
-				return known.Symptom("a slow signer can use a deadline that passed hours ago, against two right members")
-			}
-			return nil
-		})
+		s.expectVerdict(gap/2, 0, isUndecided)
 	})
 }
 

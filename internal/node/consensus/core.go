@@ -107,6 +107,7 @@ type Envelope struct {
 type Recovered struct {
 	Term        uint64
 	VotedFor    string
+	Heard       entry.Time // what the voters' clocks had reached before the log showed it, or 0
 	Commit      uint64
 	Certificate *entry.Certificate
 	Roster      *governance.Roster // at Commit
@@ -127,7 +128,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.peers = peers{own: c.name, clock: &c.clock, timing: c.timing, links: map[string]*link{}}
 	c.dater = dater{log: log, clock: &c.clock, peers: &c.peers, timing: c.timing, eventf: c.eventf}
 	c.members = memberClocks{clock: &c.clock, reports: map[string]report{}}
-	c.keeper = timekeeper{log: log, clock: &c.clock, peers: &c.peers, members: &c.members, timing: c.timing}
+	c.keeper = timekeeper{log: log, clock: &c.clock, peers: &c.peers, members: &c.members, timing: c.timing, peak: found.Heard, stored: found.Heard}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset, base: offset}
 	c.clock.startedBy = c.clock.offsetOf(log.Time())

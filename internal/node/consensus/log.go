@@ -53,6 +53,8 @@ type Log interface {
 	Truncate(size uint64)
 	Commit(certificate *entry.Certificate)
 	SetVote(term uint64, votedFor string)
+	// SetHeard records the next start's Recovered.Heard.
+	SetHeard(at entry.Time)
 	// Flush starts a sync of all changes so far. If stamped, the sync also stamps the disk, and is
 	// not done until the platform counter has advanced. If a vote waits for it, it is not done until
 	// the counter knows of that, by a stamp or without. The counter keeps reach with the stamp. Sequence numbers rise.

@@ -58,6 +58,16 @@ func (c *Core) compareClocks() {
 	if c.dating().compareClocks(c.leading != nil); !c.log.Clocks().InLog() && c.log.Roster().Has(governance.VotersClocks) {
 		c.keeper.compareClocks(c.leading != nil) // for the first clock entry
 	}
+	c.storePeak()
+}
+
+// storePeak syncs a peak that is far past the log's dates, so that members can dispute a fall from there after a restart too.
+func (c *Core) storePeak() {
+	t, clocks := &c.keeper, c.log.Clocks()
+	if clocks.InLog() && between(clocks.LatestDate(c.log.Time()), t.peak) > governance.DateSlack && between(t.stored, t.peak) > governance.ClockGrace {
+		t.stored, c.disk.dirty = t.peak, true
+		c.log.SetHeard(t.peak)
+	}
 }
 
 // Time returns the date that this node would give the next write if it led. Clients sign expiries by it, so it follows no
@@ -100,6 +110,7 @@ type timekeeper struct {
 	differsUntil                 time.Duration // until then, the last clock entry stands although it says other than low and high
 	hold                         bool          // the next clock entry should hold ledger time back
 	peak                         entry.Time    // no offset: the latest that low has been, which no clock entry may have caught
+	stored                       entry.Time    // no offset: what the disk has been given of that
 	wanted                       entry.Time    // no offset: the ledger time that deadlines have called for during a hold
 	byOne, byTwo                 entry.Time    // what so many members' clocks had reached, which is costly to find for each request
 	disputedUntil                time.Duration // until then, those stand

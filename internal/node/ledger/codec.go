@@ -11,9 +11,9 @@ import (
 // width in bytes, and the rest is encoded as entries are. Each of the hashes follows its subtree's level and index.
 //
 //	log block  version (1), frame sequence (8), index (4), count (4), payload, checksum (4); 4,096 bytes in all
-//	frame      previous frame, term, vote, stamp, damaged flag, optional certificate, first position, entries
+//	frame      previous frame, term, vote, stamp, flags, optional certificate, first position, entries
 //	base       version (1), length (4), generation, first frame needed, last frame synced, term, vote, stamp,
-//	           damaged flag, optional certificate, the last bundle so far with the tree's edge before it, holes,
+//	           flags, optional certificate, the last bundle so far with the tree's edge before it, holes,
 //	           hashes, checksum (4)
 //	roots      version (1), hashes, checksum (4)
 //	remote     version (1), the bucket's address, and for each remote pack its segment's number and hash, the hash
@@ -55,13 +55,28 @@ func readOptional(r *entry.Reader) *entry.Certificate {
 	return r.Certificate()
 }
 
+// The flags of a hardState. The time that was heard follows its flag, which no release before 0.6.0 can read.
+const (
+	flagDamaged = 1 << iota
+	flagHeard
+)
+
 func (m hardState) append(b []byte) []byte {
 	b = entry.AppendBytes(entry.AppendUint(b, m.term), m.votedFor)
-	return entry.AppendBool(entry.AppendUint(entry.AppendUint(b, m.stamp.Start), m.stamp.Sync), m.damaged)
+	b = entry.AppendBool(entry.AppendUint(entry.AppendUint(b, m.stamp.Start), m.stamp.Sync), m.damaged)
+	if m.heard != 0 {
+		b[len(b)-1] |= flagHeard
+		b = entry.AppendTime(b, m.heard)
+	}
+	return b
 }
 
 func readHardState(r *entry.Reader) (m hardState) {
 	m.term, m.votedFor = r.Uint(), string(r.Bytes(entry.MaxNameLength))
-	m.stamp.Start, m.stamp.Sync, m.damaged = r.Uint(), r.Uint(), r.Bool()
+	m.stamp.Start, m.stamp.Sync = r.Uint(), r.Uint()
+	flags := r.Below((flagDamaged | flagHeard) + 1)
+	if m.damaged = flags&flagDamaged != 0; flags&flagHeard != 0 {
+		m.heard = r.Time()
+	}
 	return m
 }

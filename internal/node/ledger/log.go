@@ -99,7 +99,7 @@ func (g *log) compose(batches []*Batch) (f *frame, discarded []blockRun) {
 		} else {
 			f.entries = slices.Concat(f.entries[:first-f.first], b.entries)
 		}
-		f.hardState.term, f.hardState.votedFor, f.certificate = b.term, b.votedFor, b.certificate
+		f.hardState.term, f.hardState.votedFor, f.hardState.heard, f.certificate = b.term, b.votedFor, b.heard, b.certificate
 		if b.Stamp != (platform.Stamp{}) {
 			f.hardState.stamp, f.hardState.damaged = b.Stamp, false
 		}

@@ -158,7 +158,7 @@ func (l *Ledger) loadLog(b *base, baseless bool) (found *scan, intact, matches b
 
 // begin takes what has been loaded to be all that is on disk.
 func (l *Ledger) begin(m hardState) {
-	l.found, l.term, l.votedFor = m, m.term, m.votedFor
+	l.found, l.term, l.votedFor, l.heard = m, m.term, m.votedFor, m.heard
 	l.uncut, l.changed, l.cutCertificate = l.Size(), false, l.Certificate()
 }
 

@@ -18,6 +18,7 @@ func (l *log) replay(genesis *governance.Genesis) (consensus.Recovered, error) {
 	}
 	found := consensus.Recovered{Commit: max(l.ledger.Committed(), 1), Certificate: l.ledger.Certificate(), Roster: l.state.Roster()}
 	found.Term, found.VotedFor = l.ledger.Vote()
+	found.Heard = l.ledger.Heard()
 	if l.state.Size() > found.Commit {
 		return found, fmt.Errorf("the state has %d entries, but the ledger has committed only %d", l.state.Size(), found.Commit)
 	}

@@ -10,6 +10,9 @@
 
 **Rejected.** To count the log's highest `high`. In a bare majority one voter of three sets that, or two of twelve. Their owners could sign a reading centuries ahead, and then dispute every deadline for good.
 
-**What is left.** The time is in memory. A leader that has restarted since, or that never heard half of the voters' right clocks, still gives the wrong verdict. After such a restart 0.5.0 is right, so a fix exists, and that is the bug `restart-in-a-fall-back`. The other case is part of the limit `signer-and-voters-wrong-together`.
+**A restart** lost that time at first, where 0.5.0 was right. So a node now syncs it beside its term and vote, once it is over 5 minutes past the log's dates, and again for each 30 s that it rises there. That happens only under version 6, after an outage or with wrong clocks.
+We did not put it in the clock entry: the readings that it stands for are unsigned, so a dishonest leader could claim any time.
 
-**Tests.** `TestVotersFallBackFromATimeThatNoClockEntryHas`, and for the rest `TestOneVoterOfABareMajorityIsSlowAfterAnOutageAndTheOtherFallsBack`.
+**What is left.** A leader that never heard half of the voters' right clocks, or has lost its disk since, still gives the wrong verdict. That is part of the limit `signer-and-voters-wrong-together`.
+
+**Tests.** `TestVotersFallBackFromATimeThatNoClockEntryHas`, `TestVotersRestartAsTheyFallBackFromATimeThatNoClockEntryHas`, and for the rest `TestOneVoterOfABareMajorityIsSlowAfterAnOutageAndTheOtherFallsBack`.
