@@ -94,7 +94,7 @@ func (w *world) askVerdict(p *process, due, skew time.Duration) verdict {
 	bank := w.consortium.Members[0]
 	parties, terms := trade.CreditParties{Beneficiary: trade.Party{Member: w.consortium.Members[1].Name}}, trade.CreditTerms{Expiry: w.trueTime().Add(due), Cap: trade.Whole}
 	request := w.consortium.Request(bank.Name, forever, trade.IssueCredit(bank.Name+"/"+strings.ToUpper(w.newReference()), parties, terms))
-	request.Clock = w.trueTime().Add(skew)
+	request.Clock, request.Resets = w.trueTime().Add(skew), p.state.Clocks().Resets
 	request.Sign(w.consortium.Genesis.ID(), bank.Writer)
 	outcomes, err := w.propose(p, request)
 	if err != nil || len(outcomes) == 0 {
