@@ -39,7 +39,7 @@ func (s *story) extrasScenarios() []scenario {
 		{name: "guard", receipt: signed(entry.Extras{Serial: serial, GuardUntil: expiry - 900})},
 		{name: "clock-and-guard", receipt: signed(entry.Extras{Clock: start + 3, Serial: serial, GuardUntil: expiry + 900})},
 		{name: "extras-empty", reason: "malformed", receipt: spelled(plain, []byte{0})},
-		{name: "extras-unknown-flag", reason: "malformed", receipt: spelled(plain, []byte{9}, at(start))},
+		{name: "extras-unknown-flag", reason: "malformed", receipt: spelled(plain, []byte{17}, at(start))},
 		{name: "extras-without-seal", reason: "malformed", receipt: spelled(unsealed, []byte{1, 1})},
 		{name: "extras-in-root-entry", reason: "malformed", receipt: certified(root)},
 		{name: "clock-zero", reason: "malformed", receipt: spelled(plain, []byte{1}, at(0))},
@@ -47,5 +47,9 @@ func (s *story) extrasScenarios() []scenario {
 		{name: "serial-without-guard", reason: "malformed", receipt: spelled(plain, []byte{2}, serial.Client[:], []byte{1})},
 		{name: "guard-without-serial", reason: "malformed", receipt: spelled(plain, []byte{4}, at(start))},
 		{name: "guard-number-zero", reason: "malformed", receipt: spelled(plain, []byte{6}, serial.Client[:], []byte{0}, at(start))},
+		{name: "resets", receipt: signed(entry.Extras{Resets: 1})},
+		{name: "clock-and-resets", receipt: signed(entry.Extras{Clock: start - 7, Resets: 2})},
+		{name: "clock-guard-and-resets", receipt: signed(entry.Extras{Clock: start + 3, Serial: serial, GuardUntil: expiry + 900, Resets: 1<<64 - 1})},
+		{name: "resets-zero", reason: "malformed", receipt: spelled(plain, []byte{8, 0})},
 	}
 }

@@ -731,6 +731,7 @@ Receipts, the verifiers, exports and the monitor.
 - [The keys of a retired majority forge receipts that verify from the genesis (a limit)](audit/retired-keys-forge.md)
 - [`--salt-from` needed the keys whose loss it is for](audit/salt-from-needs-lost-key.md)
 - [The verifier page had no name for the proof of a card](audit/verifier-lacks-op-85.md)
+- [The web verifier called receipts malformed after a vote on time](audit/verifier-lacks-resets.md)
 - [`verify FOLDER` skipped a linked folder in silence](audit/verify-skips-linked-folder.md)
 - [Updating a dossier destroyed the proof of a void transfer](audit/audit4-dossier-update-destroys-void-receipts.md)
 - [A mistyped profile dropped the recovery order](audit/audit4-mistyped-profile-drops-order.md)

@@ -92,7 +92,7 @@ function readSeal(reader: Reader): bigint | undefined {
 function readExtras(reader: Reader, expiry?: bigint): number | undefined {
   demand(expiry !== undefined, "malformed", "it has extras that nobody has signed");
   const flags = reader.byte();
-  demand([1, 6, 7].includes(flags), "malformed", `its extras have the flags ${flags}`);
+  demand([1, 6, 7, 8, 9, 14, 15].includes(flags), "malformed", `its extras have the flags ${flags}`);
   const readTime = () => {
     const zigzag = reader.uint();
     const time = expiry - ((zigzag >> 1n) ^ -(zigzag & 1n));
@@ -105,6 +105,7 @@ function readExtras(reader: Reader, expiry?: bigint): number | undefined {
     demand(reader.uint() > 0n, "malformed", "its guard has the number 0");
     readTime();
   }
+  if (flags & 8) demand(reader.uint() > 0n, "malformed", "its extras count 0 resets");
   return clock;
 }
 

@@ -123,7 +123,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
 
   const hasExtras = random(4) === 0;
   function extras(): Uint8Array[] {
-    const flags = mostly(pick(random, [1, 6, 7]), 0, 2, 3, 4, 5, 8);
+    const flags = mostly(pick(random, [1, 6, 7, 8, 9, 14, 15]), 0, 2, 3, 4, 5, 10, 12, 16);
     // The expiry is 9, so these give times at and just past each limit.
     const time = () => encodeUint(mostly(4n, 16n, 18n, 2n ** 54n - 21n, 2n ** 54n - 19n, 2n ** 64n - 1n));
     return [
@@ -131,6 +131,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       ...(flags & 1 ? [time()] : []),
       ...(flags & 2 ? [zeros(8), uint(1)] : []),
       ...(flags & 4 ? [time()] : []),
+      ...(flags & 8 ? [encodeUint(mostly(1n, 0n, 2n ** 64n - 1n))] : []),
     ];
   }
 
