@@ -76,7 +76,9 @@ func readHardState(r *entry.Reader) (m hardState) {
 	m.stamp.Start, m.stamp.Sync = r.Uint(), r.Uint()
 	flags := r.Below((flagDamaged | flagHeard) + 1)
 	if m.damaged = flags&flagDamaged != 0; flags&flagHeard != 0 {
-		m.heard = r.Time()
+		if m.heard = r.Time(); m.heard == 0 {
+			r.Failf("the time that was heard is 0")
+		}
 	}
 	return m
 }
