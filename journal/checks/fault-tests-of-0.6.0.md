@@ -147,3 +147,27 @@ A fourth model, which had written none of them, read these changes up to 6253457
 
 `mixed`, `mixed-paths` and `newborn` each passed one run of the short form. The two late cases and the upgrades were not run.
 The new late case `late-under-creep` ran once, on three cores that it shared with builds: 173 writes waited up to 2.54 s, and no other promise broke. CI does not play it.
+
+## The count of resets, the stored time, and the upgraded retiree
+
+A fifth model, which had written none of them, read 956f8f24, 8b3c5486, 7170a995, 62cf9388, 596a2777 and cbe4fd48. It ran no scenario of the fault suite.
+
+| test | verdict |
+|---|---|
+| `mixed` and the catalog | Restored. They draw as at 8be3195d, from the same kinds in the same order. |
+| `revivedCopy`, `hearRightClocksAndSignNone` | As strict. Their steps and checks are the same. |
+| The two expected failures that became plain checks | Stricter. One tries three kinds of request and a forged count. The other demands "undecided", where it only forbade "open". |
+| The simulator's `askVerdict` | As strict. It signs the count as a client must, and a count of 0 changes no byte. It takes the count from the leader, so it does not test how the SDK learns it. |
+| `TestACopyThatHasExpiredStaysSo…` | As strict in its text. But either of two rules now satisfied its first check, so it now demands that the leader cuts the request short, for an old number and for an old count. |
+| The upgraded retiree | **Looser in time, and stricter in safety.** The promise was narrowed with it: beside a majority of 0.5.0, the retiree now waits for upgrades. The check uses the product's own "half", demands that reason alone, and makes an early `safe_to_stop` an incident. Each upgrade ends under the old check. Kept, since the wait costs no write and the changelog states it. |
+
+**As changes of format,** the two fixes had two faults, which are mended.
+
+- [The web verifier refused the new flag](../bugs/audit/verifier-lacks-resets.md).
+- A frame or base whose stored time was 0 had two encodings. No node writes one, but `FuzzParsers` forbids it.
+
+Frames and the base have one parser of the field, behind their checksums, and packs keep extras as plain bytes. The stored ledgers of all releases open whole.
+The time outlives damage to any one file (`TestATimeThatWasHeard…`). A node syncs it once after an outage, and no more in six minutes of a hold or of idleness (`TestAHoldOrAnIdleLedger…`). By the code, it is synced each 30 s while the log's dates trail by over 5 minutes, and no message waits for that.
+
+One fast voter stores no time, even in a bare majority (`TestOneFastVoterLeavesNoTime…`). Half of the voters can, and neither a restart nor a vote clears it, as with the log's own peak. Two fast members can then dispute deadlines until their clocks are set.
+A node that is catching up weighs the voters of its own log's end, so half of an earlier set may do. That was read, and not tested.

@@ -39,8 +39,13 @@ func revivedCopy(t *testing.T, extras entry.Extras, forgeries ...func(*entry.Req
 }
 
 func TestACopyThatHasExpiredStaysSoAfterAVoteOnTime(t *testing.T) {
-	if revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 7}}) == nil {
-		t.Error("the copy is saved")
+	for _, extras := range []entry.Extras{
+		{Serial: entry.Serial{Number: 7}}, {Serial: entry.Serial{Number: 7}, Resets: 1},
+		{Serial: entry.Serial{Number: 1<<52 + 7}, Clock: startTime.Add(leapLength)},
+	} {
+		if denial := revivedCopy(t, extras); denial != CutShort {
+			t.Errorf("%+v: the copy meets %v", extras, denial)
+		}
 	}
 	if denial := revivedCopy(t, entry.Extras{Serial: entry.Serial{Number: 1<<52 + 7}, Resets: 1}); denial != nil {
 		t.Errorf("a request that is numbered after the vote meets %v", denial)
