@@ -56,6 +56,7 @@ In a rush a worker now prepares 256 writes together, and the digest takes shares
 
 On twelve machines the turn is held 92 to 100% of the time, but its goroutine is on a processor for only 52 to 63%. By a trace of 2 s with single writes, Go has it running for 78%, queued after a preemption for 6%, and at the desk's lock for 7%.
 The rest of the gap is the kernel's: the leader's threads ran for 9.9 s and waited 7.4 s for a core, though 1.3 of 8 cores were idle. The tunnel took about 2.
+The first two ideas below were [measured again, with one machine leading](../measurements/the-leaders-processor.md), and gained less.
 
 - **Priority for the ordered goroutine.** On a locked thread at nice −15, batches reached 486 thousand, the most of any run, and single writes 141 on a machine that lost 15% of its time. Other machines led in those runs. It needs a privilege, or all other threads lowered, so it was not kept.
 - **Fewer threads.** With 6 in place of 8, single writes gave 148 thousand with the turn at 78%, and batches 428. Both of these trials had the reverted change to the desk.

@@ -91,7 +91,13 @@ The new build had all the changes of those two pages. A write timed out after 3 
 | 200,000, shared, in three regions | 12 s | new | all | 186, 273, 225 | 251, 352, 337 | 82%; 4.4; 730 |
 | | | 0.5.0 | all | 126, 124, 210 | 316, 354, 369 | 84%; 4.6; 688 |
 
-Only the first row holds. At 330,000 the median rose from 50 to 150 ms within the minute, as the store grew. **At 120,000 single writes, and at the median between regions, the new build was the slower,** and we do not know why.
-Wider windows and larger hearings would both lengthen the queue in front of a full ordered goroutine, so try those switched off first. [Following the load](../decisions/following-the-load.md#what-stops-the-leader-now-and-what-to-try) says what stops the leader.
+Only the first row holds. At 330,000 the median rose from 50 to 150 ms within the minute, as the store grew. **At 120,000 single writes, and at the median between regions, the new build was the slower,** which [shorter runs in turn](the-leaders-processor.md) did not confirm.
+[Following the load](../decisions/following-the-load.md#what-stops-the-leader-now-and-what-to-try) says what stops the leader.
 
 One trial reported wrong answers, by the same fault of our script as before. Its nodes started 13 s late, so the generators outlived them and met the next trial's empty network. No other run had any.
+
+## The fifth question
+
+Only a leader with a machine to itself fills its ordered goroutine. So: with the same machine leading and the builds alternating, are single writes and the regions slower than in 0.5.0, through which change,
+and what gives the ordered goroutine its processor without a privilege? The same twelve voters and three generators answer this.
+[Single writes, and the leader's processor](the-leaders-processor.md) has the answers.
