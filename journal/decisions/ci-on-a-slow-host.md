@@ -63,3 +63,10 @@ This known issue has no test: it needs 25 starved processes for most of a minute
 
 The timed stages leave most cores idle, so CI is no quicker. We saved about a fifth of the raced drills' CPU and most of the old releases', which is far from half of the whole.
 The fault suite under the detector is still held to 2 s. Sixteen of its runs passed on 6 cores, where CI gives them 16. But at a load average of 150, and before the cheaper handshakes, `reroute` collapsed. A host that stalls for seconds still fails any timed job.
+
+## Whole runs
+
+On 32 cores of Zen 5 with a partly warm cache, all 34 jobs passed on 68bddcec, in 1,611 s and 23,200 s of CPU. That misses both the 20 minutes and the 25.
+
+On b304262f the timed jobs passed again. The untimed ones then had the simulator's seeds beside them, and two tests failed while they set their cases up.
+One was [the bundle that stayed in memory](../bugs/lab/first-bundle-stayed-in-memory.md). In `TestWritesGoOnAfterALiarsLongTail` the honest voters elected a leader before the test had cut them apart, so it now cuts them first.

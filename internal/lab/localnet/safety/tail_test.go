@@ -45,10 +45,10 @@ func TestWritesGoOnAfterALiarsLongTail(t *testing.T) {
 			r.check(r.Start(r.others("n1")...), r.AwaitConfirmed(r.within(time.Minute), r.Nodes()...))
 			c := r.client("bank3", r.others("n1")...)
 			r.save(c, "before", "saved")
-			l.turn(c)
 
-			// So that no election ends the lie early, however slow the machine is.
+			// So that no election ends the lie early, however slow the machine is. The liar falls silent as it turns.
 			heals := []func(){r.cut("n2", "n3"), r.cut("n2", "n4"), r.cut("n3", "n4")}
+			l.turn(c)
 			l.beginTerm("n2", "n3", "n4")
 			if shared := l.size(); test.rival {
 				if l.addRoot(0); l.tell(shared, "n4") == shared {
