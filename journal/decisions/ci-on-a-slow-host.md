@@ -70,3 +70,7 @@ On 32 cores of Zen 5 with a partly warm cache, all 34 jobs passed on 68bddcec, i
 
 On b304262f the timed jobs passed again. The untimed ones then had the simulator's seeds beside them, and two tests failed while they set their cases up.
 One was [the bundle that stayed in memory](../bugs/lab/first-bundle-stayed-in-memory.md). In `TestWritesGoOnAfterALiarsLongTail` the honest voters elected a leader before the test had cut them apart, so it now cuts them first.
+A second reader found that as strict as before. The other 33 jobs passed.
+
+Those seeds were 100,000 new ones, from 8,000,000 and 8,100,000, and all passed: 35,000 plain, 26,000 with a recovery, 25,000 with wrong clocks and 14,000 with strays.
+An earlier 100,000 on 8be3195d had six failures. One was [a late first write](../bugs/consensus/first-date-before-first-clocks.md). Five were deadlines, for which [the checker was narrowed](../checks/fault-tests-of-0.6.0.md).
