@@ -171,3 +171,16 @@ The time outlives damage to any one file (`TestATimeThatWasHeard…`). A node sy
 
 One fast voter stores no time, even in a bare majority (`TestOneFastVoterLeavesNoTime…`). Half of the voters can, and neither a restart nor a vote clears it, as with the log's own peak. Two fast members can then dispute deadlines until their clocks are set.
 A node that is catching up weighs the voters of its own log's end, so half of an earlier set may do. That was read, and not tested.
+
+## A reading of the whole difference from 0.5.0
+
+A model that wrote none of it read the changed lines of the fault suite and the known issues' scripts, and ran nothing. It found these, which the verdicts above leave out. None is mended yet.
+
+| test | what is looser |
+|---|---|
+| `slow-near-node-after-outage` | CI excuses 3 s, where it demanded 2. The system is not fixed. |
+| `destroyDuringATransition` | It awaits n6 as well as n1, so a lagging n6 is never played. |
+| Two scenarios with a credit that has expired | They expect "not now", where they expected a refusal. |
+| The script of migrated files | It stops all nodes, where it restarted them in turn. |
+
+Version 6's further steps in the office shift each seed's draws. Five deleted scripts have no verdict by name, and their replacements were not read: those that began `damaged-new-voters`, `rcv8-vouch`, `op8-audit`, `dev6-refused` and `rcv5-void-disk`.
