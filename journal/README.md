@@ -288,6 +288,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Sealing and the book, used as a bank would](checks/sealing-and-the-book-tested.md) | five finds, among them a twin that is paid for, a reference saved twice, and a filing in the clear |
 | [A record after the last speed work of 0.6.0](checks/record-after-the-last-speed-work.md) | no loss or wrong answer; an upgrade that waits for a retired node, and late writes on starved cores |
 | [Staff sign-in, used as a bank would](checks/staff-sign-in-tested.md) | two ways for a filer to approve, and three wrong settings that started; all fixed |
+| [Sealing through the gateway and the console](checks/sealing-on-the-web-tested.md) | a blind approval of a replacement, two filings in the clear, and four wrong answers where seeds lag |
 
 ## Measurements
 
