@@ -101,3 +101,8 @@ One trial reported wrong answers, by the same fault of our script as before. Its
 Only a leader with a machine to itself fills its ordered goroutine. So: with the same machine leading and the builds alternating, are single writes and the regions slower than in 0.5.0, through which change,
 and what gives the ordered goroutine its processor without a privilege? The same twelve voters and three generators answer this.
 [Single writes, and the leader's processor](the-leaders-processor.md) has the answers.
+
+## The sixth question
+
+One machine cannot give twelve voters 8 cores each, nor real hops. So: at the peak and at each top rate, how long does a write spend in each phase, when have half, 90% and all of the voters
+done theirs, and what are the machines doing meanwhile? And what does each change to the leader then gain? The same twelve voters and three generators answer this.
