@@ -106,3 +106,4 @@ and what gives the ordered goroutine its processor without a privilege? The same
 
 One machine cannot give twelve voters 8 cores each, nor real hops. So: at the peak and at each top rate, how long does a write spend in each phase, when have half, 90% and all of the voters
 done theirs, and what are the machines doing meanwhile? And what does each change to the leader then gain? The same twelve voters and three generators answer this.
+[Where the time goes](where-the-time-goes.md) has the answers.
