@@ -121,6 +121,7 @@ type Client struct {
 	book       bookFile
 	boxes      sync.Pool // of remindedBox
 	session    session.Session
+	readings   readings
 	disk       profileDisk
 	tended     chan struct{}                 // closed when tendProfile has ended; nil if there is no folder
 	forkSought atomic.Pointer[chan struct{}] // closed when the latest seekFork has ended

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/entry"
 )
 
@@ -16,7 +17,8 @@ const RuleCursor = "cursor"
 
 // Cursor is a reader's place in a feed, as text to store: the last position that it has handled, an "@",
 // the start of the ledger's id and, for a member's feed, a "." and the member. After a recovery from a lost
-// majority, a "~" and the start of the order's fingerprint follow.
+// majority, a "~" and the start of the order's fingerprint follow. Last come a ":" and some roots of the history
+// that the reader has read, if the client knows any. A cursor has at most 300 characters.
 type Cursor string
 
 // CursorAt returns the cursor of a reader that has handled all that query selects before its From.
@@ -26,8 +28,12 @@ func (c *Client) CursorAt(query Query) Cursor {
 	if query.Member != "" {
 		cursor += "." + query.Member
 	}
-	if era := *c.Pin(query).pin.Load(); era != "" {
-		cursor += "~" + era
+	p := c.Pin(query).pin.Load()
+	if p.era != "" {
+		cursor += "~" + p.era
+	}
+	if marks := c.marksAt(p, query.From); marks != nil {
+		cursor += ":" + marks.Text()
 	}
 	return Cursor(cursor)
 }
@@ -35,7 +41,8 @@ func (c *Client) CursorAt(query Query) Cursor {
 // Resume returns query with its From just after a cursor. It refuses one of another ledger or feed.
 // A bare position is taken as the last one handled, and names neither.
 func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
-	place, era, _ := strings.Cut(string(cursor), "~")
+	place, roots, _ := strings.Cut(string(cursor), ":")
+	place, era, _ := strings.Cut(place, "~")
 	number, feed, named := strings.Cut(place, "@")
 	last, err := strconv.ParseUint(number, 10, 63)
 	if err != nil {
@@ -43,12 +50,16 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 		return query, errorf(Refused, "invalid", "what begins with %.20q is not a position or a cursor", cursor)
 	}
 	query.From = last + 1
-	_, own, _ := strings.Cut(string(c.CursorAt(query)), "@")
+	_, own, _ := strings.Cut(string(c.CursorAt(Query{Member: query.Member})), "@")
 	own, _, _ = strings.Cut(own, "~")
 	if query.pin = nil; !named {
 		return c.Pin(query), nil
 	} else if feed == own {
-		query.pin = newPin(era)
+		marks, err := trail.ParseMarks(roots)
+		if err != nil {
+			return query, errorf(Refused, "invalid", "the cursor %.80q cannot be read: %v", cursor, err)
+		}
+		query.pin = newPin(pin{era, query.From, marks})
 		return query, c.refuseVoid(query)
 	}
 	what := "ledger"

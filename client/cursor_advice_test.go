@@ -74,6 +74,20 @@ func TestALateMarkOfAVoidEventThatTheNewFeedHasPassed(t *testing.T) {
 	}
 }
 
+// rootless returns a cursor as 0.5.0 wrote it.
+func rootless(cursor client.Cursor) client.Cursor {
+	old, _, _ := strings.Cut(string(cursor), ":")
+	return client.Cursor(old)
+}
+
+// asOfRelease4 leaves a cursor's file as 0.4.0 did, with no roots and no record of what was given.
+func asOfRelease4(t *testing.T, file string) {
+	old := rootless(client.Cursor(must(os.ReadFile(file))))
+	if err := errors.Join(os.WriteFile(file, []byte(old), 0o600), os.Remove(file+".given")); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // undoFrom returns the position from which a cursor's reader is told to undo, or 0 if it may go on.
 func undoFrom(t *testing.T, c *client.Client, cursor client.Cursor) (undo uint64) {
 	query, err := c.Resume(client.Query{}, cursor)
@@ -108,7 +122,7 @@ func TestAReaderOfTheLongerSideOfAForkThatWasGivenUp(t *testing.T) {
 				for i := range 5 {
 					save(t, reader, record(i))
 				}
-				cursor := reader.CursorAt(client.Query{From: c.from})
+				cursor := rootless(reader.CursorAt(client.Query{From: c.from}))
 				if _ = reader.Close(); c.oneRoot {
 					_ = os.Remove(filepath.Join(dir, "trail"))
 				}
@@ -139,7 +153,7 @@ func TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork(t *testing.T) {
 				for i := range 5 {
 					save(t, reader, record(i))
 				}
-				cursor := reader.CursorAt(client.Query{From: c.from})
+				cursor := rootless(reader.CursorAt(client.Query{From: c.from}))
 				if err := errors.Join(reader.Close(), os.Remove(filepath.Join(dir, "trail"))); err != nil {
 					t.Fatal(err)
 				} else if c.elsewhere {
@@ -158,7 +172,7 @@ func TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork(t *testing.T) {
 }
 
 // Nobody has pooled the other side, so the order names no fork. The profile's only root lies past the base, as after an ordinary loss.
-func TestAReaderOfAForkThatNobodyHasPooled(t *testing.T) {
+func TestACursorOfRelease5OnAForkThatNobodyHasPooled(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		f, dir := newFakes(t), t.TempDir()
 		reader := f.open(dir, client.Options{})
@@ -170,8 +184,12 @@ func TestAReaderOfAForkThatNobodyHasPooled(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.installBeside(dir, 4, 8)
-		known.Bug(t, "fork-that-nobody-pools", func() error {
-			if undoFrom(t, f.open(dir, client.Options{}), cursor) == 0 {
+		c := f.open(dir, client.Options{})
+		if undo := undoFrom(t, c, cursor); undo != 4 {
+			t.Errorf("the fork began at 4, and a cursor with roots is told to undo from %d", undo)
+		}
+		known.Bug(t, "rootless-cursor-on-unpooled-fork", func() error {
+			if undoFrom(t, c, rootless(cursor)) == 0 {
 				return known.Symptom("the fork began at 4, and the reader goes on from 7")
 			}
 			return nil
@@ -316,9 +334,7 @@ func TestAReaderOfAForkWhoseSidesAreEquallyLong(t *testing.T) {
 func TestAFeedToAFileGoesOnWithTheCursorOfAnEarlierRelease(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 		_, cursor := pipeFive(t, c)
-		if err := os.Remove(cursor + ".given"); err != nil { // 0.4.0 wrote none
-			t.Fatal(err)
-		}
+		asOfRelease4(t, cursor)
 		c.TakeUp(f.recoverFrom(12))
 		save(t, c, record(10))
 		reader, handled := openPiped(t, c, cursor), 0
@@ -338,9 +354,7 @@ func TestAFeedToAFileGoesOnWithTheCursorOfAnEarlierRelease(t *testing.T) {
 func TestALateMarkOfAVoidEventThatAnEarlierReleaseHadPiped(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 		_, cursor := pipeFive(t, c)
-		if err := os.Remove(cursor + ".given"); err != nil { // 0.4.0 wrote none
-			t.Fatal(err)
-		}
+		asOfRelease4(t, cursor)
 		c.TakeUp(f.recoverFrom(4))
 		for i := range 5 {
 			save(t, c, record(10+i))

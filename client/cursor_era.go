@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,7 +22,7 @@ const RulePastBase = "past-base"
 // surely kept all before the query's From, the query is refused under RulePastBase. Resume, Feed and Spans pin their queries.
 func (c *Client) Pin(query Query) Query {
 	if query.pin == nil {
-		query.pin = newPin(era(c.Order()))
+		query.pin = newPin(pin{era: era(c.Order())})
 	}
 	return query
 }
@@ -33,16 +34,23 @@ func (q Query) Lagging(unhandled func() uint64) Query {
 	return q
 }
 
-func newPin(era string) *atomic.Pointer[string] {
-	pin := new(atomic.Pointer[string])
-	pin.Store(&era)
-	return pin
+// A pin names the history that a query's reader has read.
+type pin struct {
+	era   string
+	from  uint64      // where the reader went on from a cursor, or came into this era
+	marks trail.Trail // of what it had read by then
+}
+
+func newPin(p pin) *atomic.Pointer[pin] {
+	shared := new(atomic.Pointer[pin])
+	shared.Store(&p)
+	return shared
 }
 
 // movePin moves a query's pin up to the present, once it is shown that all before its From still stands.
 func (c *Client) movePin(ctx context.Context, query Query) error {
 	order := c.Order()
-	if query.pin == nil || *query.pin.Load() == era(order) {
+	if query.pin == nil || query.pin.Load().era == era(order) {
 		return nil
 	}
 	verdict, err := c.judgePlace(ctx, query, order)
@@ -50,7 +58,7 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 		err = c.checkKept(ctx, query, verdict)
 	}
 	if err == nil {
-		query.pin.Store(new(era(order)))
+		query.pin.Store(&pin{era(order), query.From, verdict.marks})
 	}
 	return err
 }
@@ -77,11 +85,13 @@ type placeVerdict struct {
 	base   entry.Base // of the order that ended the reader's era; zero if that era has been replaced
 	// trail has the checkpoints under which the reader read. It is empty if no fork needs to be sought, or none can be.
 	trail trail.Trail
+	// marks are the reader's own. They settle what the orders and the profile's trail can only suggest.
+	marks trail.Trail
 }
 
 // judgePlace compares a pinned query with the orders. It asks no node.
 func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Trust) (v placeVerdict, err error) {
-	present, pinned := installed.EraOf(order), *query.pin.Load()
+	present, pinned := installed.EraOf(order), query.pin.Load().era
 	if pinned == present.Name() {
 		return placeVerdict{stands: true}, nil
 	}
@@ -95,6 +105,7 @@ func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Tru
 				"'tidewater recover install'. If the installed order has replaced it, what was read since is void, and a profile that has had both orders says from where", err)
 		}
 	}
+	v.marks = c.marksAt(query.pin.Load(), query.From)
 	seen, err := c.trailOf(ctx, pinned)
 	if err != nil {
 		return v, err
@@ -117,7 +128,13 @@ const maybeVoid = "may be void, and what is not will come again"
 // checkKept refuses a query whose reader may have handled entries that the present history lacks. An order may not know that
 // the history had forked, so the reader keeps only what lies under a checkpoint of its own that is shown to be kept.
 func (c *Client) checkKept(ctx context.Context, query Query, v placeVerdict) error {
+	if v.marks != nil {
+		v.trail = v.marks
+	}
 	proved, forked, err := c.newestKept(ctx, v)
+	if v.marks != nil {
+		v.stands, v.kept = proved >= query.From, proved
+	}
 	switch {
 	case err != nil:
 		return err
@@ -139,28 +156,26 @@ func (c *Client) checkKept(ctx context.Context, query Query, v placeVerdict) err
 // genesis. It also tells whether the certified part of the base has another root than a later checkpoint.
 func (c *Client) newestKept(ctx context.Context, v placeVerdict) (size uint64, forked bool, err error) {
 	for _, seen := range slices.Backward(v.trail) {
-		if slices.Contains(v.base.Checkpoints, seen) {
+		if trail.Trail(v.base.Checkpoints).Has(seen) {
 			return seen.Size, forked, nil
-		} else if seen.Size > v.base.Certified() || seen.Size <= 1 {
+		} else if seen.Size > cmp.Or(v.base.Size, installed.Position(c.Order())) || seen.Size <= 1 {
 			continue
 		}
 		if lacks, err := c.historyLacks(ctx, seen); !lacks {
 			return seen.Size, forked, err
 		}
-		forked = true
+		forked = forked || seen.Size <= v.base.Certified()
 	}
 	return 1, forked, nil
 }
 
 // historyLacks tells whether a node proves that the present history has another root at a checkpoint's size.
 func (c *Client) historyLacks(ctx context.Context, seen merkle.Prefix) (bool, error) {
-	r, err := c.Receipt(ctx, seen.Size-1)
+	marks, err := c.proveMarks(ctx, c.options.Node, seen.Size)
 	if isLost(err) { // No proof will ever come, and a reader has yet to cross that loss or stands at its end.
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	return merkle.RootThrough(merkle.LeafHash(r.Entry), r.Position, r.Certificate.Size, r.Path) != seen.Root, nil
+	return err == nil && !marks.Has(seen), err
 }
 
 func (c *Client) errPastBase(query Query, kept uint64, base, verdict string) error {

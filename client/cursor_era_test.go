@@ -130,12 +130,12 @@ func TestAPipedFeedIsMarkedInTheEraOfItsEvents(t *testing.T) {
 
 func TestVoidEventsCountBeforeTheyAreMarked(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		cursor := filepath.Join(t.TempDir(), "cursor")
 		for i := range 5 {
 			save(t, c, record(i))
-		}
-		cursor := filepath.Join(t.TempDir(), "cursor")
-		if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
-			t.Fatal(err)
+			if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
+				t.Fatal(err)
+			}
 		}
 		c.TakeUp(f.recoverFrom(4))
 		if _, err := feed.Open(t.Context(), c, client.Query{}, cursor); !strings.Contains(fmt.Sprint(err), "from position 4 on is void") {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
@@ -24,9 +25,14 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 
 // receiptAt also returns the key that signed a write, if the call asks for it. Unless checkKey is set, that is one node's word.
 func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
+	return c.receiptFrom(ctx, c.options.Node, call, checkKey)
+}
+
+// receiptFrom is receiptAt from the node of a name, or from any.
+func (c *Client) receiptFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
 		call.MinSize = min(c.minSize(), call.Position+1)
-		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, c.options.Node), order: order}
+		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, node), order: order}
 		first, err := hear(ctx, c, q, m)
 		if err == nil && checkKey && holdsNoKey(first.answer.Entry) {
 			return agreed(ctx, c, q, m, first)
@@ -130,7 +136,7 @@ type Query struct {
 	// NoKeys leaves Entry.Key 0, opens no sealed document, and ignores Bytes.
 	NoKeys bool
 
-	pin *atomic.Pointer[string] // see Pin
+	pin *atomic.Pointer[pin] // see Pin
 
 	unhandled *func() uint64 // see Lagging; a pointer, so that queries can be compared
 }
@@ -155,6 +161,8 @@ type Span struct {
 	Certificate *entry.Certificate
 	Node        string // who answered
 
+	from  *node
+	tree  merkle.Prefix   // the mark of the largest that Node has shown with this page
 	late  map[uint64]bool // by position
 	after map[uint64][]State
 	open  func(Event) Event
@@ -215,7 +223,14 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	if err != nil || order != c.Order() { // A page from before an order must not enter the session.
 		return nil, err
 	}
-	span.Node = first.from.node.name
+	span.Node, span.from, span.tree = first.from.node.name, first.from.node, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
+	if query.pin != nil && span.Next > query.From {
+		if err := c.markPage(ctx, query, span); err != nil && ResultOf(err) != Refused && avoid == "" {
+			return c.span(ctx, order, query, span.Node) // That node may just have failed.
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	if query.Member != "" {
 		err = c.show(ctx, span.Certificate.Size) // no later page is selected by an older roster
 	} else if span.Next > query.From {

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
-// Sessions and cursors hold only sizes. After a recovery it takes a root to tell whether the base has the same entries up to
+// Sessions, and the cursors of 0.5.0, hold only sizes. After a recovery it takes a root to tell whether the base has the same entries up to
 // there, so a profile keeps the largest checkpoint that its clients have verified in each era, and a trail of earlier ones. The
 // files are not synced, and a failure to write them is not reported: without them, more of what was read is in doubt.
 

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 )
 
-const maxCursorBytes = 256
+const maxCursorBytes = 1024
 
 // ErrCursor marks a cursor's file that cannot be used.
 var ErrCursor = errors.New("cannot use the cursor")
@@ -43,19 +43,23 @@ func store(path string, cursor client.Cursor) error {
 
 var errNotOurs = errors.New("'tidewater feed' did not write it")
 
-// place is a cursor in its two parts.
+// place is a cursor in its parts.
 type place struct {
-	last uint64
-	feed string // names the ledger, the member and the era
+	last  uint64
+	feed  string // names the ledger, the member and the era
+	marks string // roots of the history that was read; the newest may lie past last
 }
 
 func parsePlace(cursor client.Cursor) (p place, ok bool) {
 	number, feed, named := strings.Cut(string(cursor), "@")
+	feed, marks, _ := strings.Cut(feed, ":")
 	last, err := strconv.ParseUint(number, 10, 63)
-	return place{last, feed}, err == nil && named
+	return place{last, feed, marks}, err == nil && named
 }
 
-func (p place) cursor() client.Cursor { return client.Cursor(fmt.Sprintf("%d@%s", p.last, p.feed)) }
+func (p place) cursor() client.Cursor {
+	return client.Cursor(strings.TrimSuffix(fmt.Sprintf("%d@%s:%s", p.last, p.feed, p.marks), ":"))
+}
 
 func (p place) followsRecovery() bool { return strings.Contains(p.feed, "~") }
 
@@ -81,7 +85,7 @@ func Done(path string, position uint64) error {
 		if limit.followsRecovery() && position > limit.last {
 			return cursorError(path, fmt.Errorf("the feed has not given position %d since the ledger was recovered; if you got it before, it is void", position))
 		}
-		at = place{position, limit.feed}
+		at = place{position, limit.feed, limit.marks}
 		if err := cmp.Or(checkNoUnknownReader(path), checkNotVoid(path, at)); err != nil {
 			return err
 		}

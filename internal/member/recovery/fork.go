@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// A reader's cursor has no root, so it cannot show on which side of a fork it lies. The order therefore names a size up to which
+// A cursor of 0.5.0 has no root, so it cannot show on which side of a fork it lies. The order therefore names a size up to which
 // the sides are proved to be the same, and clients refuse every cursor past that. Too small a size costs readers only time.
 
 func sidesIn(p *pool.Pool) []pool.Side {

@@ -29,8 +29,26 @@ The number stands in the set that [names the signers](two-orders-of-one-plan.md)
 - A mere flag, with the trail to say where. A cursor may have been read by another profile, on the other side.
 - A new field in the order's details. The frozen versions of `apply` refuse one.
 
-**What remains.** If neither the planner nor a signer pools a copy of the other side, the order names no fork, and only the trail can show it (`fork-that-nobody-pools`). That counts as a bug, since cursors with roots could show it. A signer whose only evidence is its session's root is warned, and can accept that as a loss. Clients of 0.5.0 do not read the number.
-No small fix exists. With today's cursors the reader has the same evidence as a lagging one after an ordinary loss, which must go on. So each cursor would need the tree's root at its position.
-That takes a proof with every page of a member's feed, a new form of cursor in the SDK, the gateway and the book, and a proof from the new nodes when a reader resumes. Stored cursors would stay as they are.
+**Third fix: cursors carry roots** (`fork-that-nobody-pools`). If nobody pools the other side, the order names no fork, and a reader had the same evidence as one that lags after an ordinary loss. So the cursor itself now has *marks*: eight bytes of the root at its page's end, and of up to eight earlier trees.
+After a recovery the newest mark that the new nodes prove says how much the reader keeps. Neither the order nor the profile has a say, so any gateway gives the same verdict.
 
-**Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
+We had thought that this needs a proof in every page, and so a new call. It does not. A page at the ledger's end has its root in the certificate, and for any other the receipt of its last entry gives it. That path also gives the roots where its left subtrees end, which are earlier marks for nothing.
+So a feed that keeps up makes no further call, and one that lags makes one for each page.
+
+A mark vouches for earlier pages only if they were of the same history. An honest node never changes sides, so a reader checks its newest mark whenever it comes to another node, or another client resumes it. A feed therefore also stops at a fork that nobody has noticed.
+
+| rejected | why |
+|---|---|
+| The page's certificate as the only mark | A reader that lags gets certificates from far past the base, so every ordinary recovery would stop it. |
+| One mark, and the profile's trail to say how far back | Another gateway's trail may be of the other side, and the reader would undo too little. |
+| The same, with the profile's id in the cursor | At any other gateway, an ordinary loss would undo the whole book. |
+| The tree's whole frontier | It has up to 34 hashes, and just past a power of two only one. |
+| A hash of the events that were handled | To check it takes the whole feed again, and a succession changes what that selects. |
+| Thinning by whole octaves, as the trail does | With nine marks it left a gap from 1 to 24 in a ledger of 36. Dropping the mark that leaves the least ratio undoes at most 16 times the loss, over 100,000 cursors that are each made from the last. |
+
+**It costs** precision. The trail had 256 roots, and a cursor has nine. A cursor in the middle of a page that reaches past the base is refused too, and its reader does that page again. `TestVoidEventsCountBeforeTheyAreMarked` therefore now reads as the events come, and not in one page.
+
+**What remains is a limit** (`rootless-cursor-on-unpooled-fork`). A cursor of 0.5.0 is only a number. Where its profile has no root of the fork, and no copy of that side is pooled, nothing that exists tells its reader from one that lags after an ordinary loss.
+The only other answer is to have every such reader undo its whole book after any recovery. One page that is read with this release ends the case. The trail and the named fork stay, for those cursors and for sessions.
+
+**Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAReaderOfAForkThatNobodyHasPooled`, `TestAReaderNeverCrossesToTheOtherSideOfAFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).

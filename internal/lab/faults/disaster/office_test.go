@@ -99,7 +99,7 @@ type backOffice struct {
 	booked  []event
 }
 
-var wayOn = regexp.MustCompile(`from position (\d+) on .* go on from the cursor (\d+@[\w.~]+)`)
+var wayOn = regexp.MustCompile(`from position (\d+) on .* go on from the cursor (\d+@[\w.~:-]+)`)
 
 // startBackOffices follows a member's feed through each of its interfaces.
 func (r *rig) startBackOffices(g *gateway, member string) (offices []*backOffice) {

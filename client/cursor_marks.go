@@ -1,0 +1,138 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater.example/tidewater/client/internal/trail"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+)
+
+// A position does not say which history its reader has read, and a recovery may not know that there were two. So a cursor carries
+// marks: the tree's root at the end of its page, and at a few earlier sizes. A mark vouches for all before it only if the pages were
+// of one history. An honest node never changes sides, so that is checked whenever a reader comes to another node.
+// See journal/bugs/recovery/reader-of-dropped-fork-misled.md.
+
+// recentPages is how many pages the client's readers together may fetch before a cursor in an earlier one gets a later mark.
+const recentPages = 64
+
+// reading is what the pinned queries of one era have read. It is a value, and its slices never change.
+type reading struct {
+	marks  trail.Trail     // thinned with their distance from the newest
+	recent []merkle.Prefix // the ends of the latest pages, which thinning would take from a reader that lags
+	node   string          // its history has the newest of the marks
+}
+
+// readings has the reading of each era.
+type readings struct {
+	mu    sync.Mutex
+	byEra map[string]reading
+}
+
+func (r *readings) of(era string) reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byEra[era]
+}
+
+// add notes marks of the same history, of which the last is the end of a page. A node is named if it has all that was read before.
+func (r *readings) add(era string, marks trail.Trail, node string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byEra == nil {
+		r.byEra = map[string]reading{}
+	}
+	old := r.byEra[era]
+	recent := append(slices.Clone(old.recent[max(len(old.recent)-recentPages+1, 0):]), marks.Newest())
+	r.byEra[era] = reading{trail.Merge(old.marks, marks), recent, cmp.Or(node, old.node)}
+}
+
+// marksAt returns the marks of a reader that has handled all before from, or nil if the client knows of no root that covers that.
+func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
+	if from <= 1 {
+		return nil
+	} else if from <= p.from {
+		return p.marks.Marks(from)
+	}
+	read := c.readings.of(p.era)
+	if read.marks.Newest().Size < from { // The reader has not had its entries from a feed of this client.
+		return c.verifier.TrailOf(p.era).Marks(from)
+	}
+	marks := read.marks.Marks(from)
+	for _, end := range read.recent {
+		if cover := &marks[len(marks)-1]; from <= end.Size && end.Size < cover.Size {
+			*cover = end
+		}
+	}
+	return marks
+}
+
+// markPage notes where a page of a pinned query has ended. It refuses one that is of another history than those before.
+func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
+	p := query.pin.Load()
+	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), ""
+	if query.From > p.from || read.marks.Has(resumed.Newest()) || slices.Contains(read.recent, resumed.Newest()) {
+		resumed = nil // An earlier page has borne the cursor out.
+	} else if err := c.checkSide(ctx, span, resumed.Newest()); err != nil {
+		return err
+	}
+	if newest := read.marks.UpTo(span.tree.Size).Newest(); span.Node != read.node {
+		if err := c.checkSide(ctx, span, newest); err != nil {
+			return err
+		} else if newest == read.marks.Newest() {
+			checked = span.Node
+		}
+	}
+	// Without these proofs more is in doubt after a recovery, but nothing is wrong.
+	var start, end trail.Trail
+	first := len(resumed.UpTo(query.From)) == 0 && len(read.marks.UpTo(query.From)) == 0
+	if first && query.From > 1 {
+		start, _ = c.marksFrom(ctx, span, query.From)
+	}
+	if first || span.Next < span.tree.Size {
+		end, _ = c.marksFrom(ctx, span, span.Next)
+	}
+	if end == nil {
+		end = trail.Trail{span.tree}
+	}
+	c.readings.add(p.era, slices.Concat(resumed, start, end), checked)
+	return nil
+}
+
+// checkSide refuses a page if the node that gave it proves that its history lacks a mark.
+func (c *Client) checkSide(ctx context.Context, span *Span, mark merkle.Prefix) error {
+	if mark.Size == 0 || mark == span.tree {
+		return nil
+	}
+	marks, err := c.marksFrom(ctx, span, mark.Size)
+	if isLost(err) {
+		return nil
+	} else if err == nil && marks.Newest() != mark {
+		return errorf(Refused, RuleCursor, "node %s has another history before position %d than this reader has read: the ledger has forked, "+
+			"or the cursor is from a copy of it. Tell the members, and keep the cursor: after their recovery it shows what to undo", span.Node, mark.Size)
+	}
+	return err
+}
+
+// marksFrom returns the mark of a size and some earlier ones, as the node that gave a page has them.
+func (c *Client) marksFrom(ctx context.Context, span *Span, size uint64) (trail.Trail, error) {
+	brief, cancel := context.WithTimeout(ctx, secondPatience)
+	defer cancel()
+	marks, err := c.proveMarks(brief, span.Node, size)
+	if err != nil && !isLost(err) && ctx.Err() == nil { // A node that gave pages and no proofs could hold the feed to a crawl.
+		span.from.shun()
+	}
+	return marks, err
+}
+
+// proveMarks returns the marks that the receipt of the last entry before a size shows.
+func (c *Client) proveMarks(ctx context.Context, node string, size uint64) (trail.Trail, error) {
+	r, _, err := c.receiptFrom(ctx, node, protocol.Receipt{Position: size - 1}, false)
+	if err != nil {
+		return nil, err
+	}
+	return trail.OnPath(merkle.LeafHash(r.Entry), r.Position, r.Certificate.Size, r.Path), nil
+}
