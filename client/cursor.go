@@ -18,7 +18,7 @@ const RuleCursor = "cursor"
 // Cursor is a reader's place in a feed, as text to store: the last position that it has handled, an "@",
 // the start of the ledger's id and, for a member's feed, a "." and the member. After a recovery from a lost
 // majority, a "~" and the start of the order's fingerprint follow. Last come a ":" and some roots of the history
-// that the reader has read, if the client knows any. A cursor has at most 300 characters.
+// that the reader has read, if the client knows any. A cursor has at most 300 characters, unless Query.LongCursor is set.
 type Cursor string
 
 // CursorAt returns the cursor of a reader that has handled all that query selects before its From.
@@ -32,8 +32,10 @@ func (c *Client) CursorAt(query Query) Cursor {
 	if p.era != "" {
 		cursor += "~" + p.era
 	}
-	if marks := c.marksAt(p, query.From); marks != nil {
+	if marks := c.marksAt(p, query.From); marks != nil && query.LongCursor {
 		cursor += ":" + marks.Text()
+	} else if marks != nil {
+		cursor += ":" + marks.Few().Text()
 	}
 	return Cursor(cursor)
 }

@@ -17,13 +17,17 @@ import (
 // See journal/bugs/recovery/reader-of-dropped-fork-misled.md.
 
 // recentPages is how many pages the client's readers together may fetch before a cursor in an earlier one gets a later mark.
-const recentPages = 64
+const recentPages = 256
 
 // reading is what the pinned queries of one era have read. It is a value, and its slices never change.
 type reading struct {
 	marks  trail.Trail     // thinned with their distance from the newest
 	recent []merkle.Prefix // the ends of the latest pages, which thinning would take from a reader that lags
 	node   string          // its history has the newest of the marks
+}
+
+func (r reading) has(mark merkle.Prefix) bool {
+	return slices.Contains(r.recent, mark) || r.marks.Has(mark)
 }
 
 // readings has the reading of each era.
@@ -52,16 +56,22 @@ func (r *readings) add(era string, marks trail.Trail, node string) {
 
 // marksAt returns the marks of a reader that has handled all before from, or nil if the client knows of no root that covers that.
 func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
-	if from <= 1 {
-		return nil
-	} else if from <= p.from {
-		return p.marks.Marks(from)
-	}
 	read := c.readings.of(p.era)
-	if read.marks.Newest().Size < from { // The reader has not had its entries from a feed of this client.
-		return c.verifier.TrailOf(p.era).Marks(from)
+	switch {
+	case from <= 1:
+		return nil
+	case from <= p.from: // What the client has read under one of the cursor's marks is of the cursor's history too.
+		own := p.marks.Through(from)
+		for _, mark := range slices.Backward(own) {
+			if read.has(mark) {
+				return append(trail.Merge(own[:len(own)-1], read.marks.UpTo(min(from-1, mark.Size))), own.Newest())
+			}
+		}
+		return own
+	case read.marks.Newest().Size < from: // The reader has not had its entries from a feed of this client.
+		return c.verifier.TrailOf(p.era).Through(from)
 	}
-	marks := read.marks.Marks(from)
+	marks := read.marks.Through(from)
 	for _, end := range read.recent {
 		if cover := &marks[len(marks)-1]; from <= end.Size && end.Size < cover.Size {
 			*cover = end
@@ -74,7 +84,7 @@ func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
 func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
 	p := query.pin.Load()
 	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), ""
-	if query.From > p.from || read.marks.Has(resumed.Newest()) || slices.Contains(read.recent, resumed.Newest()) {
+	if query.From > p.from || read.has(resumed.Newest()) {
 		resumed = nil // An earlier page has borne the cursor out.
 	} else if err := c.checkSide(ctx, span, resumed.Newest()); err != nil {
 		return err

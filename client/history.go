@@ -135,6 +135,8 @@ type Query struct {
 	States bool
 	// NoKeys leaves Entry.Key 0, opens no sealed document, and ignores Bytes.
 	NoKeys bool
+	// LongCursor has CursorAt give some hundred roots, in up to 8 KB, so that after a recovery less is undone for nothing.
+	LongCursor bool
 
 	pin *atomic.Pointer[pin] // see Pin
 

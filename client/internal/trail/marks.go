@@ -15,8 +15,9 @@ import (
 // A cursor carries a short trail, its marks. The newest covers all that its reader has handled, and the others bound how
 // much that reader must undo if the newest is not kept.
 const (
-	// MaxMarks is how many marks a cursor has at most.
-	MaxMarks = 9
+	// FewMarks is how many marks a cursor has, unless it is a long one.
+	FewMarks = 9
+	maxMarks = 4 * Length
 	// markBytes is how much of a root a mark keeps. Marks only tell certified histories apart, and prove nothing to others.
 	markBytes = 8
 	// nearEnough is a distance within which marks are not worth keeping apart.
@@ -61,22 +62,26 @@ func (t Trail) UpTo(size uint64) Trail {
 	return slices.Clip(t[:sort.Search(len(t), func(i int) bool { return t[i].Size > size })])
 }
 
-// Marks returns the marks of a reader that has handled the entries before a size, or nil if no checkpoint covers those.
-// The earlier ones are spread so that each lies about the same multiple further back than the next.
-func (t Trail) Marks(size uint64) Trail {
+// Through returns the checkpoints before a size and the first that covers it, or nil if none does. The result is a copy.
+func (t Trail) Through(size uint64) Trail {
 	earlier := len(t.UpTo(max(size, 1) - 1))
 	if earlier == len(t) {
 		return nil
 	}
-	cover, marks := t[earlier].Size, slices.Clone(t[:earlier+1])
-	if len(marks) > 3*MaxMarks { // The choice below is too slow for so many.
+	return slices.Clone(t[:earlier+1])
+}
+
+// Few returns at most FewMarks, with the newest. They are spread so that each lies about the same multiple further back than the next.
+func (t Trail) Few() Trail {
+	cover, marks := t.Newest().Size, slices.Clone(t)
+	if len(marks) > 3*FewMarks { // The choice below is too slow for so many.
 		marks = slices.CompactFunc(marks, func(a, b merkle.Prefix) bool { return bits.Len64(cover-a.Size) == bits.Len64(cover-b.Size) })
 	}
 	// The oldest is never dropped, so that a mark lives to grow old although each cursor is made from the one before.
 	gap := func(i int) float64 {
 		return float64(cover-marks[i-1].Size+nearEnough) / float64(cover-marks[i+1].Size+nearEnough)
 	}
-	for len(marks) > MaxMarks {
+	for len(marks) > FewMarks {
 		least := 1
 		for i := 2; i < len(marks)-1; i++ {
 			if gap(i) < gap(least) {
@@ -106,7 +111,7 @@ func ParseMarks(text string) (t Trail, err error) {
 	for err == nil && len(data) > 0 {
 		step, n := binary.Uvarint(data)
 		mark := t.Newest()
-		if n <= 0 || len(data) < n+markBytes || step > math.MaxInt64-mark.Size || len(t) == MaxMarks {
+		if n <= 0 || len(data) < n+markBytes || step > math.MaxInt64-mark.Size || len(t) == maxMarks {
 			return nil, errMarks
 		}
 		mark.Size += step

@@ -31,9 +31,9 @@ func TestMarksGrowOldThoughEachCursorIsMadeFromTheLast(t *testing.T) {
 	const page, pages = 1000, 100_000
 	var marks Trail
 	for size := uint64(page); size <= page*pages; size += page {
-		marks = append(marks, merkle.Prefix{Size: size}).Marks(size)
+		marks = append(marks, merkle.Prefix{Size: size}).Few()
 		for lost := uint64(page); lost < size; lost *= 2 {
-			if undone := size - marks.UpTo(size-lost).Newest().Size; undone > 16*lost || len(marks) > MaxMarks {
+			if undone := size - marks.UpTo(size-lost).Newest().Size; undone > 16*lost || len(marks) > FewMarks {
 				t.Fatalf("at %d a loss of %d entries undoes %d, with %d marks", size, lost, undone, len(marks))
 			}
 		}
@@ -41,7 +41,7 @@ func TestMarksGrowOldThoughEachCursorIsMadeFromTheLast(t *testing.T) {
 }
 
 func FuzzParseMarks(f *testing.F) {
-	f.Add(grown(7, 5000).Marks(4000).Text())
+	f.Add(grown(7, 5000).Through(4000).Few().Text())
 	f.Fuzz(func(t *testing.T, text string) {
 		marks, err := ParseMarks(text)
 		if err != nil {

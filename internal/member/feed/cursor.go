@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 )
 
-const maxCursorBytes = 1024
+const maxCursorBytes = 16 << 10
 
 // ErrCursor marks a cursor's file that cannot be used.
 var ErrCursor = errors.New("cannot use the cursor")

@@ -32,7 +32,7 @@ type Reader struct {
 // Open returns a reader that starts at the cursor in a file, or at query.From if there is no such file
 // yet. With no path it keeps no cursor.
 func Open(ctx context.Context, c *client.Client, query client.Query, path string) (*Reader, error) {
-	if query.MarkLate = true; path != "" {
+	if query.MarkLate, query.LongCursor = true, true; path != "" {
 		query = query.Lagging(func() uint64 { return firstUnhandled(path) })
 	}
 	r := &Reader{client: c, query: c.Pin(query), path: path}

@@ -13,7 +13,7 @@ import (
 
 const (
 	givenSuffix   = ".given"
-	maxGivenBytes = 64 << 10
+	maxGivenBytes = 1 << 20
 )
 
 // given is how far a feed has handed out events, in each era that it has run in, the newest last. It is kept beside the cursor,
