@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -72,7 +73,7 @@ func readPinned(path string) (*receipt.Anchor, error) {
 	if err := checkNotOfExport(path); err != nil {
 		return nil, err
 	}
-	return readReplaced(path, "an anchor", func(file []byte) (*receipt.Anchor, error) {
+	return evidence.ReadReplaced(path, "an anchor", func(file []byte) (*receipt.Anchor, error) {
 		if _, err := receipt.Parse(file); err == nil { // which ParseAnchor takes too
 			return nil, errors.New("it is a receipt")
 		}
@@ -82,7 +83,7 @@ func readPinned(path string) (*receipt.Anchor, error) {
 
 // pin replaces an anchor by one that is proved to extend old. It reads the file again, since anything may have taken its place.
 func pin(path string, old, anchor *receipt.Anchor) error {
-	name, err := lockOutput(path, 0o644)
+	name, err := evidence.Lock(path, 0o644)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -47,10 +48,10 @@ func (a *app) billDossierCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := readReplacedDossier(f.out, parts.Issue.Salt); err != nil {
+		if _, err := evidence.ReadReplacedDossier(f.out, parts.Issue.Salt); err != nil {
 			return err
 		}
-		if err := tryOutput(f.out); err != nil {
+		if err := evidence.Try(f.out); err != nil {
 			return err
 		}
 		picked := []string{"ref", parts.Ref}
@@ -61,7 +62,7 @@ func (a *app) billDossierCommand() *cobra.Command {
 			if err != nil {
 				return a.failedWrite(cmd, err, picked...)
 			}
-			if err := storeDossier(f.out, d, joinThrough(ctx, c)); err != nil && parts.Certify {
+			if err := keeper.StoreDossier(f.out, d, joinThrough(ctx, c)); err != nil && parts.Certify {
 				return a.failedWrite(cmd, savedBut(d.Certification.Position, "the dossier could not be written", err), picked...)
 			} else if err != nil {
 				return err

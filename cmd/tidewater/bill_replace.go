@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -114,7 +115,7 @@ type issuedResult struct {
 func (e *event) keepReceiptsOfIssues(done *client.Done) (err error) {
 	for _, issue := range done.Issues {
 		if _, number, _ := strings.Cut(issue.Event.Document, "/"); e.receipts != "" {
-			err = cmp.Or(err, keepReceipt(filepath.Join(e.receipts, receiptName(number)), issue.Receipt))
+			err = cmp.Or(err, keepReceipt(filepath.Join(e.receipts, evidence.ReceiptName(number)), issue.Receipt))
 		}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/internal/ordered"
 )
 
@@ -26,7 +27,7 @@ func (b *bulkIssue) makeReceiptFolder() error {
 		progress("No receipts are kept. Counterparties need them: run this again with --receipts FOLDER to get them.")
 		return nil
 	}
-	if err := makeReceiptFolder(b.receipts); err != nil {
+	if err := evidence.MakeReceiptFolder(b.receipts); err != nil {
 		return err
 	}
 	folder, err := os.Stat(b.receipts)
@@ -82,7 +83,7 @@ func isThere(path string) bool {
 
 func receiptNameOf(done *client.Done) string {
 	_, number, _ := strings.Cut(done.Event.Document, "/")
-	return receiptName(number)
+	return evidence.ReceiptName(number)
 }
 
 func (b *bulkIssue) receiptPath(done *client.Done) string {
@@ -96,9 +97,9 @@ func (b *bulkIssue) keepReceipt(done *client.Done) error {
 		return keepReceipt(path, done.Receipt)
 	}
 	r := done.Receipt()
-	err := storeReceipt(path, r)
-	if errors.Is(err, errOtherSalt) {
-		err = storeReceipt(aside(path, r.Position), r)
+	err := keeper.Store(path, r, nil)
+	if errors.Is(err, evidence.ErrOtherSalt) {
+		err = keeper.Store(evidence.Aside(path, r.Position), r, nil)
 	}
 	if err != nil {
 		return savedBut(done.Position, receiptNotWritten, err)

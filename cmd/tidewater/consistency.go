@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -60,7 +61,7 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 		if err != nil {
 			return err
 		}
-		if _, err := readReplaced(c.out, "a proof", receipt.ParseConsistency); err != nil {
+		if _, err := evidence.ReadReplaced(c.out, "a proof", receipt.ParseConsistency); err != nil {
 			return err
 		}
 		if err := c.read(g, args); err != nil {

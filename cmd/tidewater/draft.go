@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
@@ -111,7 +112,7 @@ func (a *app) draftSubmitCommand() *cobra.Command {
 		})
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := checkReceiptPath(*receipt, ""); err != nil {
+		if err := evidence.CheckReceiptPath(*receipt, ""); err != nil {
 			return err
 		}
 		err := submit(cmd, args)
@@ -154,7 +155,7 @@ func (a *app) keepDraft(d *client.Draft, path, afterwards string) error {
 	if len(d.Keys) > 0 {
 		mode = 0o600
 	}
-	if err := writeOutputAs(path, governance.MarshalFile(d), mode); err != nil {
+	if err := evidence.WriteAs(path, governance.MarshalFile(d), mode); err != nil {
 		return err
 	}
 	return a.printDraft(d, path, afterwards)

@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/member/evidence"
 )
 
 const onlyCommitment = "; only a commitment to the `file` leaves this machine"
@@ -25,11 +26,11 @@ func (e *event) readFiles() (err error) {
 	if e.file != "" {
 		paths = []string{e.file}
 	}
-	if err := checkReceiptPath(e.receipt, paths...); err != nil {
+	if err := evidence.CheckReceiptPath(e.receipt, paths...); err != nil {
 		return err
 	}
 	if e.receipts != "" {
-		if err := makeReceiptFolder(e.receipts); err != nil {
+		if err := evidence.MakeReceiptFolder(e.receipts); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/internal/member/founding"
 )
 
@@ -61,7 +62,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 		if err := checkProtection(charter); err != nil {
 			return err
 		}
-		if err := writeOutput(*out, governance.MarshalFile(charter)); err != nil {
+		if err := evidence.Write(*out, governance.MarshalFile(charter)); err != nil {
 			return err
 		}
 		return a.printCharter(charter, *out, "Send it to every founder, for 'tidewater found sign'.")
@@ -109,7 +110,7 @@ func (a *app) signCharterCommand() *cobra.Command {
 		if *out == "" {
 			*out = founder.Name + ".signature.json"
 		}
-		if err := writeOutput(*out, governance.MarshalFile(signature)); err != nil {
+		if err := evidence.Write(*out, governance.MarshalFile(signature)); err != nil {
 			return err
 		}
 		return a.printCharter(charter, *out, "Send it on only if all of the above is right, and the other founders see the same fingerprint.")

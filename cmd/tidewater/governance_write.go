@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/member/evidence"
 )
 
 // governanceWrite is what the commands that write with the governance key have in common.
@@ -36,7 +37,7 @@ func (a *app) governanceWrite(cmd *cobra.Command, takesRef bool) *governanceWrit
 // run returns the command's body. Unless a failure is for good, it shows how to repeat the very same write.
 func (w *governanceWrite) run(write connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		if err := checkReceiptPath(w.receipt, ""); err != nil {
+		if err := evidence.CheckReceiptPath(w.receipt, ""); err != nil {
 			return err
 		}
 		if w.takesRef && !cmd.Flags().Changed("ref") {
@@ -68,7 +69,7 @@ func (w *governanceWrite) options() (options client.Options, err error) {
 			return options, err
 		}
 	}
-	_, err = readReplaced(w.prepare, "a draft", client.ParseDraft)
+	_, err = evidence.ReadReplaced(w.prepare, "a draft", client.ParseDraft)
 	return options, err
 }
 

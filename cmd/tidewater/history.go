@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -42,8 +43,8 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 	})
 }
 
-func writeReceipts(folder string, events []client.Event, join extensionProver) error {
-	if err := makeReceiptFolder(folder); err != nil {
+func writeReceipts(folder string, events []client.Event, join evidence.Prover) error {
+	if err := evidence.MakeReceiptFolder(folder); err != nil {
 		return err
 	}
 	for _, e := range events {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -37,7 +38,7 @@ func (a *app) approveCommand() *cobra.Command {
 		if *path == "" {
 			return approve(cmd, args)
 		}
-		_, unfit := readReplaced(*path, "a draft", client.ParseDraft)
+		_, unfit := evidence.ReadReplaced(*path, "a draft", client.ParseDraft)
 		if err := cmp.Or(unfit, e.prepare(args)); err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
 )
@@ -145,6 +146,8 @@ func exitStatus(err error) int {
 		return exitNotNow
 	case errors.As(err, &chosen):
 		return chosen.status
+	case errors.As(err, new(evidence.Misplaced)):
+		return exitWrongCall
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
 	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), errors.Is(err, receipt.ErrOtherKind),

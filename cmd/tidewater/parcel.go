@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/sealing"
 )
 
@@ -49,7 +50,7 @@ func (a *app) parcelMakeCommand() *cobra.Command {
 		}
 		packed, err := c.MakeParcel(ctx, *to, p)
 		if err == nil {
-			err = writeOutput(*out, packed)
+			err = evidence.Write(*out, packed)
 		}
 		if err != nil {
 			return err
@@ -77,19 +78,19 @@ func (a *app) parcelOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		file, evidence := filepath.Join(*out, "document"), filepath.Join(*out, "receipt.json")
+		file, proof := filepath.Join(*out, "document"), filepath.Join(*out, "receipt.json")
 		if p.IsDossier {
-			evidence = filepath.Join(*out, "dossier.json")
+			proof = filepath.Join(*out, "dossier.json")
 		}
 		if err := files.MakeDir(*out); err != nil {
 			return err
 		}
-		for path, content := range map[string][]byte{file: p.Document, evidence: p.Evidence} {
+		for path, content := range map[string][]byte{file: p.Document, proof: p.Evidence} {
 			if err := writePrivate(path, content); err != nil {
 				return err
 			}
 		}
-		return a.printf(map[string]string{"document": file, "evidence": evidence}, "Wrote %s, which %s proves. For who holds a bill now, see 'tidewater verify' and 'tidewater bill show'.", file, evidence)
+		return a.printf(map[string]string{"document": file, "evidence": proof}, "Wrote %s, which %s proves. For who holds a bill now, see 'tidewater verify' and 'tidewater bill show'.", file, proof)
 	})
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -33,14 +34,14 @@ that file is renewed in place, once the new certificate is proved to extend its 
 		if err != nil {
 			return wrongCall("%.40q is not a position", args[0])
 		}
-		if err := checkReceiptPath(*out, ""); err != nil {
+		if err := evidence.CheckReceiptPath(*out, ""); err != nil {
 			return err
 		}
 		g, err := genesis()
 		if err != nil {
 			return err
 		}
-		deliver := func(r *receipt.Receipt, join extensionProver) error {
+		deliver := func(r *receipt.Receipt, join evidence.Prover) error {
 			proved, err := g.trust.Verify(r)
 			if err != nil {
 				return err
@@ -76,7 +77,7 @@ that file is renewed in place, once the new certificate is proved to extend its 
 }
 
 // joinThrough asks the nodes for the proofs.
-func joinThrough(ctx context.Context, c *client.Client) extensionProver {
+func joinThrough(ctx context.Context, c *client.Client) evidence.Prover {
 	return func(older, newer *receipt.Anchor) error {
 		_, err := audit.Join(ctx, c.Genesis().ID(), audit.Through(c), older, newer)
 		return err

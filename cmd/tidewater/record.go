@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -33,7 +34,7 @@ func (a *app) recordPutCommand() *cobra.Command {
 			e.action.Value = []byte(args[1])
 			return nil
 		}
-		if err := checkReceiptPath(e.receipt, *path); err != nil {
+		if err := evidence.CheckReceiptPath(e.receipt, *path); err != nil {
 			return err
 		}
 		if e.action.Value, err = files.ReadAtMost(*path, trade.MaxValueSize); err != nil {
@@ -63,7 +64,7 @@ func (a *app) recordGetCommand() *cobra.Command {
 			result.Value, result.Binary = &shown, nil
 		}
 		if *out != "" {
-			if err := writeOutput(*out, record.Value); err != nil {
+			if err := evidence.Write(*out, record.Value); err != nil {
 				return err
 			}
 			return a.printf(result, "Wrote %d bytes to %s, as of position %d.", len(record.Value), *out, record.Position)

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/member/evidence"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
@@ -144,14 +145,14 @@ signature declares that none of your old nodes will ever sign again, so it erase
 			}
 		}
 		summary.File = cmp.Or(*out, signer.Profile.Name+".recovery-signature.json")
-		if err := cmp.Or(checkOutput(summary.File, nil), tryOutput(summary.File)); err != nil {
+		if err := cmp.Or(evidence.Check(summary.File, nil), evidence.Try(summary.File)); err != nil {
 			return wrongCall("nothing was signed or changed: %w", err)
 		}
 		signature, err := door.Read(a.signingDisk(), func() (*recovery.Signature, error) { return signer.Sign(plan) })
 		if err != nil {
 			return err
 		}
-		if err := writeOutput(summary.File, governance.MarshalFile(signature)); err != nil {
+		if err := evidence.Write(summary.File, governance.MarshalFile(signature)); err != nil {
 			return fmt.Errorf("your old nodes are ended, but the signature was not written, so run this again with another --out: %w", err)
 		}
 		return a.print(summary, func(w io.Writer) {
@@ -211,7 +212,7 @@ func (a *app) orderRecoveryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := writeOutput(*out, order.Marshal()); err != nil {
+		if err := evidence.Write(*out, order.Marshal()); err != nil {
 			return err
 		}
 		return a.printf(map[string]any{"file": *out, "fingerprint": plan.Fingerprint(), "position": plan.Base.Size},

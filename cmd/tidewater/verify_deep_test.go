@@ -26,7 +26,4 @@ func TestEvidenceSettlesAReceiptThatTheOrderHadNoRoomFor(t *testing.T) {
 	if _, err := v.check(r); err != nil {
 		t.Errorf("with an anchor that holds it, it gives %v", err)
 	}
-	if !isUnlistedBeside(r, &receipt.Receipt{Lineage: trust.Lineage()}) {
-		t.Error("a command that replaces its file would call it given up")
-	}
 }

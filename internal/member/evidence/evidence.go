@@ -1,15 +1,18 @@
-package main
+// Package evidence decides what a command may write over. No key, salt, receipt or proof of a fork is ever lost to an output.
+package evidence
 
 import (
 	"bytes"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/dossier"
@@ -22,13 +25,25 @@ import (
 	"tidewater.example/tidewater/sealing"
 )
 
-// This file decides what a command may write over.
+// Misplaced is the error of a path whose file may not be replaced. The caller must name another.
+type Misplaced struct{ error }
+
+func (m Misplaced) Unwrap() error { return m.error }
+
+func misplaced(format string, args ...any) error { return Misplaced{fmt.Errorf(format, args...)} }
+
+// isUnread tells whether a file is there but could not be read, which says nothing of what it is.
+func isUnread(err error) bool {
+	_, fromFile := errors.AsType[*fs.PathError](err)
+	_, fromSystem := errors.AsType[syscall.Errno](err)
+	return (fromFile || fromSystem || errors.Is(err, files.ErrNotPlain)) && !errors.Is(err, fs.ErrNotExist)
+}
 
 // Another command holds an output's lock for a sync or two, or for one call to a node.
 const outputPatience, outputPoll = 30 * time.Second, 5 * time.Millisecond
 
-// lockOutput keeps other commands from a file, from before it is read until it has been replaced.
-func lockOutput(path string, mode os.FileMode) (*files.Name, error) {
+// Lock keeps other commands from a file, from before it is read until it has been replaced.
+func Lock(path string, mode os.FileMode) (*files.Name, error) {
 	for deadline := time.Now().Add(outputPatience); ; time.Sleep(outputPoll) {
 		if name, err := files.LockName(path, mode); !errors.Is(err, files.ErrLocked) || time.Now().After(deadline) {
 			return name, err
@@ -36,23 +51,23 @@ func lockOutput(path string, mode os.FileMode) (*files.Name, error) {
 	}
 }
 
-// tryOutput finds out whether a file's folder takes new files and locks.
-func tryOutput(path string) error {
-	name, err := lockOutput(path, 0o600)
+// Try finds out whether a file's folder takes new files and locks.
+func Try(path string) error {
+	name, err := Lock(path, 0o600)
 	if err == nil {
 		name.Unlock()
 	}
 	return err
 }
 
-// readReplaced reads the receipt, anchor or proof that a command is about to replace, and returns nil if the file is
+// ReadReplaced reads the receipt, anchor or proof that a command is about to replace, and returns nil if the file is
 // missing or empty. It refuses any other file, which may be a document, or a receipt that was spoilt on its way.
-func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T, error) {
+func ReadReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T, error) {
 	if path == "" {
 		return nil, nil
 	}
 	if folder, err := os.Stat(filepath.Dir(path)); err != nil || !folder.IsDir() {
-		return nil, wrongCall("%s cannot go in %s, which is not a folder", kind, filepath.Dir(path))
+		return nil, misplaced("%s cannot go in %s, which is not a folder", kind, filepath.Dir(path))
 	}
 	if err := files.CheckReplaceable(path); err != nil {
 		return nil, err
@@ -62,35 +77,36 @@ func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T,
 	}
 	old, err := audit.ReadFile(path, parse)
 	if err != nil && !isUnread(err) {
-		return nil, wrongCall("this would replace %s, which is not %s and would be lost: move it, or name another place (%w)", path, kind, err)
+		return nil, misplaced("this would replace %s, which is not %s and would be lost: move it, or name another place (%w)", path, kind, err)
 	}
 	return old, err
 }
 
-// writeOutput replaces a file whose earlier content may have been anything, unless it is a key or evidence.
-func writeOutput(path string, content []byte) error { return writeOutputAs(path, content, 0o644) }
+// Write replaces a file whose earlier content may have been anything, unless it is a key or evidence.
+func Write(path string, content []byte) error { return WriteAs(path, content, 0o644) }
 
-func writeOutputAs(path string, content []byte, mode os.FileMode) error {
-	name, err := lockOutput(path, mode)
+// WriteAs is Write with a mode.
+func WriteAs(path string, content []byte, mode os.FileMode) error {
+	name, err := Lock(path, mode)
 	if err != nil {
 		return err
 	}
 	defer name.Unlock()
-	if err := checkOutput(path, content); err != nil {
+	if err := Check(path, content); err != nil {
 		return err
 	}
 	return name.Replace(content)
 }
 
-// checkOutput refuses to put other content in the place of a key or of evidence.
-func checkOutput(path string, content []byte) error {
+// Check refuses to put other content in the place of a key or of evidence.
+func Check(path string, content []byte) error {
 	switch old, err := files.ReadAtMost(path, dossier.MaxFileSize); {
 	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(old, content):
 	case isUnread(err):
 		return err
 	default:
 		if what := irreplaceable(path, old); what != "" {
-			return wrongCall("%s is %s, and would be lost: name another file", path, what)
+			return misplaced("%s is %s, and would be lost: name another file", path, what)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package main
+package evidence
 
 import (
 	"bytes"
@@ -11,29 +11,30 @@ import (
 // This file writes dossiers. No node can give back an entry or a certificate that a recovery has given up, or one from the
 // other side of a fork. So whatever a new dossier is not proved to say too is kept beside it.
 
-// readReplacedDossier lets a dossier replace only one of the same document, and so of the same salt. Any other may be its
+// ReadReplacedDossier lets a dossier replace only one of the same document, and so of the same salt. Any other may be its
 // holder's only copy of a document and its salt.
-func readReplacedDossier(path string, salt []byte) (*dossier.Dossier, error) {
-	old, err := readReplaced(path, "a dossier", dossier.Parse)
+func ReadReplacedDossier(path string, salt []byte) (*dossier.Dossier, error) {
+	old, err := ReadReplaced(path, "a dossier", dossier.Parse)
 	if old != nil && !bytes.Equal(old.Salt, salt) {
-		return nil, wrongCall("%s is the dossier of another document, and would be lost: name another file", path)
+		return nil, misplaced("%s is the dossier of another document, and would be lost: name another file", path)
 	}
 	return old, err
 }
 
-func storeDossier(path string, d *dossier.Dossier, proveExtension extensionProver) error {
+// StoreDossier replaces a dossier of the same document.
+func (k Keeper) StoreDossier(path string, d *dossier.Dossier, proveExtension Prover) error {
 	content, err := d.Marshal()
 	if err != nil {
 		return err
 	}
-	name, err := lockOutput(path, 0o600)
+	name, err := Lock(path, 0o600)
 	if err != nil {
 		return err
 	}
 	defer name.Unlock()
-	old, err := readReplacedDossier(path, d.Salt)
+	old, err := ReadReplacedDossier(path, d.Salt)
 	if err == nil && old != nil {
-		err = keepWhatIsLacking(path, old, d, proveExtension)
+		err = k.keepWhatIsLacking(path, old, d, proveExtension)
 	}
 	if err != nil {
 		return err
@@ -41,7 +42,7 @@ func storeDossier(path string, d *dossier.Dossier, proveExtension extensionProve
 	return name.Replace(content)
 }
 
-func keepWhatIsLacking(path string, old, d *dossier.Dossier, proveExtension extensionProver) error {
+func (k Keeper) keepWhatIsLacking(path string, old, d *dossier.Dossier, proveExtension Prover) error {
 	if !continues(d, old, proveExtension) {
 		content, err := old.Marshal()
 		if err != nil {
@@ -49,18 +50,18 @@ func keepWhatIsLacking(path string, old, d *dossier.Dossier, proveExtension exte
 		}
 		kept, err := storeAside(path, old.History[len(old.History)-1].Position, content)
 		if err == nil {
-			progress("%s held receipts that the new dossier is not proved to continue, as when a recovery has made them void. That dossier is kept as %s.", path, kept)
+			k.Tell("%s held receipts that the new dossier is not proved to continue, as when a recovery has made them void. That dossier is kept as %s.", path, kept)
 		}
 		return err
 	}
 	if c := old.Certification; c != nil && (d.Certification == nil || !sameEntry(*c, *d.Certification) || checkpointOf(*c) != checkpointOf(*d.Certification)) {
-		return receiptFile{path: path}.putAside(old.Receipt(*c), "an earlier certification")
+		return receiptFile{Keeper: k, path: path}.putAside(old.Receipt(*c), "an earlier certification")
 	}
 	return nil
 }
 
 // continues tells whether a dossier has each event of an older one, under a checkpoint that is proved to be of the same history.
-func continues(d, old *dossier.Dossier, proveExtension extensionProver) bool {
+func continues(d, old *dossier.Dossier, proveExtension Prover) bool {
 	if len(old.History) > len(d.History) || !slices.EqualFunc(old.History, d.History[:len(old.History)], sameEntry) {
 		return false
 	}
