@@ -99,6 +99,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The state store](decisions/state-store.md) | The state was in Pebble, behind a cache that also knew which rows do not exist. **Replaced** by the store of sorted runs. |
 | [A store of sorted runs](decisions/store-of-runs.md) | We wrote our own store of files that never change, since Pebble could not hold the peak on a large ledger. |
 | [The new store behind the state](decisions/store-behind-the-state.md) | A plain cache shares one budget with the store's filters, and the migration from Pebble is an import that is checked by the digest. |
+| [A join at the speed of the link](decisions/join-at-link-speed.md) | History travels as packs store it and is written once, and sources speed up while their packets meet no queue. |
 | [What grows with age](decisions/growth.md) | The costs that grew with ten years' packs and tables, and what bounds each of them now. |
 | [The slowest requests on a large ledger](decisions/large-ledger.md) | The row cache grows without stalling writes, and a restart puts off its background work. What concerns Pebble went with it. |
 

@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/node/ledger"
 )
 
-// chunkEntries is how much history one source is asked for in a row. It is a whole number of bundles.
+// chunkEntries is how much history is read from a disk in a row. It is a whole number of bundles.
 const chunkEntries = 1 << 15
 
 // chunks is some spans, cut at the multiples of a length. The newest chunk comes first: recent history is asked for most, and

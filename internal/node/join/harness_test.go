@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -134,8 +135,10 @@ func newSource(t testing.TB, seed uint64) (h *host, snapshot uint64) {
 type quirks struct {
 	preface func(o *preface)
 	rows    func(rows []state.Row) []state.Row
-	history func(h history)
-	send    func(b []byte) (sent []byte, dies bool) // for the rows
+	history func(h history) // Such a source sends no packed history, as 0.5.0 does not.
+	// packed gets each bundle as a reply of its own, and tells whether the source dies in place of sending it.
+	packed func(h *packedHistory) (dies bool)
+	send   func(b []byte) (sent []byte, dies bool) // for the rows
 }
 
 // network is a Peers whose sources are all one host, each with its own quirks.
@@ -177,7 +180,7 @@ func (n *network) Dial(_ context.Context, name string) (net.Conn, error) {
 				return
 			}
 			q, _ := parseRequest(frame)
-			if q.kind == askRows || q.kind == askHistory {
+			if q.kind == askRows || q.kind == askHistory || q.kind == askPacked {
 				n.requests(name).Add(1)
 			}
 			if !n.quirks[name].answer(s, q) {
@@ -221,6 +224,12 @@ func (k quirks) answer(s *session, q request) (alive bool) {
 		reply(func(b []byte) []byte { return b })
 		_, err := s.link.Write(stream)
 		return err == nil && !dies
+	case askPacked:
+		if k.history != nil {
+			q.kind = 0
+		} else if k.packed != nil {
+			return k.sendPacked(s, q)
+		}
 	case askHistory:
 		if h, err := s.extract(q); err == nil && k.history != nil {
 			k.history(h)
@@ -228,6 +237,22 @@ func (k quirks) answer(s *session, q request) (alive bool) {
 		}
 	}
 	return s.answer(q) == nil
+}
+
+func (k quirks) sendPacked(s *session, q request) (alive bool) {
+	for packs, at := s.Ledger.NewPackReader(), q.span.First; at < q.span.End; {
+		h := packedHistory{size: q.size}
+		var err error
+		if h.packed, at, err = packs.Read(ledger.Span{First: at, End: at + s.Ledger.BundleEntries()}); err == nil {
+			h.proof, err = merkle.ProveConsistency(s.Ledger, at, h.size)
+		}
+		if err == nil && k.packed(&h) {
+			return false
+		} else if _, failed := s.link.Write(s.frameOf(h.append, err)); failed != nil || err != nil {
+			return failed == nil
+		}
+	}
+	return true
 }
 
 func (k quirks) export(pinned *state.Snapshot, keys state.KeyRange) (stream []byte) {

@@ -67,6 +67,7 @@ type Node struct {
 
 	bucket     bucketSettings
 	pacer      pacer
+	cores      spareCores
 	distances  distances
 	serving    atomic.Int32
 	snapshot   meter

@@ -4,17 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/wake"
-	"tidewater.example/tidewater/receipt"
 )
 
 const (
@@ -64,6 +61,9 @@ func (n *Node) fill(ctx context.Context) {
 	total := n.Ledger.Archived()
 	n.history.begin(PhaseHistory, total, func() uint64 { return total - min(total, copies.Entries(n.Wanted())) })
 	defer n.history.end()
+	if n.Following != nil && n.wantedEntries() >= longHistory {
+		outwaitCatchingUp(ctx, n.Ledger.Committed, n.Following)
+	}
 	for stalled, before := 0, n.wantedEntries(); before > 0; before = n.wantedEntries() {
 		err := n.fillPass(ctx, stalled)
 		if stalled++; n.wantedEntries() < before {
@@ -87,7 +87,7 @@ func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 	if stalled > 0 {
 		failed = errors.Join(n.reclaimAll(ctx), n.fillFromExport(ctx, n.FillFrom), n.fetchHashes(ctx, pick()))
 	}
-	jobs := n.chunksOf(n.wantedFromPeers())
+	jobs := newChunks(n.wantedFromPeers(), n.Ledger.SegmentEntries()) // each of which becomes a full pack
 	if jobs.count == 0 {
 		return failed
 	}
@@ -170,48 +170,4 @@ func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) error {
 		n.yield(ctx, bytes/4) // Reading its own disk costs less than sending does.
 	}
 	return err
-}
-
-// fillChunk gets from one source what it holds of the holes within a chunk.
-func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error {
-	trust, err := n.trust() // A node without its state has only now learned the later sets, from the source's greeting.
-	if err != nil {
-		return err
-	}
-	for _ = n.reclaim(ctx, chunk); ; { // If that fails, the source has the same.
-		spans, err := n.claimedBy(l, chunk)
-		if len(spans) == 0 {
-			return err
-		}
-		span := ledger.Span(spans[0])
-		h, err := ask(l, request{kind: askHistory, size: l.holding.Commit, span: span}, readHistory)
-		if err != nil {
-			l.holding = nil // The source may have found damage only now.
-			return err
-		}
-		if h.stretch.First != span.First || h.stretch.End() > span.End {
-			return fmt.Errorf("it sent positions %d to %d for %d to %d", h.stretch.First, h.stretch.End(), span.First, span.End)
-		}
-		if err := checkWaypoints(trust, h.stretch); err != nil {
-			return err
-		}
-		if err := n.Ledger.Fill(h.stretch, h.size, h.proof); err != nil {
-			return err
-		}
-		chunk.First = h.stretch.End()
-	}
-}
-
-// checkWaypoints drops those that name a node set which this node cannot check, because it has lost its state.
-// It also drops those from before a recovery that do not hold: no lineage has the set of a transition that the order overtook.
-// History does without them.
-func checkWaypoints(trust *receipt.Trust, s *ledger.Stretch) (failed error) {
-	s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool {
-		err := trust.CheckCertificate(c)
-		if err != nil && !errors.Is(err, receipt.ErrUnknownSet) && trust.EndedBy(entry.Checkpoint{Set: c.Set}) == nil {
-			failed = fmt.Errorf("its certificate for size %d: %w", c.Size, err)
-		}
-		return err != nil
-	})
-	return failed
 }

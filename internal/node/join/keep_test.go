@@ -118,7 +118,7 @@ func TestProgressEstimatesTheTimeLeft(t *testing.T) {
 // FuzzServe sends any request to a source, which must neither crash nor hang.
 func FuzzServe(f *testing.F) {
 	source, snapshot := newSource(f, 1)
-	for kind := range askHashes + 1 {
+	for kind := range askPacked + 1 {
 		f.Add(request{kind: kind, size: snapshot, keys: state.KeyRange{Start: []byte("b")}, span: ledger.Span{First: 8, End: 64}, subtrees: []ledger.Subtree{{Level: 3, Index: 1}}}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {

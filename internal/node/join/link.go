@@ -102,6 +102,11 @@ func ask[T any](l *link, q request, read func(*entry.Reader) T) (reply T, err er
 	if _, err := l.Write(l.frame(q.append)); err != nil {
 		return reply, err
 	}
+	return nextReply(l, read)
+}
+
+// nextReply reads a reply with read.
+func nextReply[T any](l *link, read func(*entry.Reader) T) (reply T, err error) {
 	frame, err := l.receive(maxReplyBytes)
 	if err != nil {
 		return reply, err

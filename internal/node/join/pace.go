@@ -19,18 +19,28 @@ const (
 	loadWindow = 20 * time.Millisecond
 )
 
-// A joiner cannot vote without its snapshot, and rows are cheap to send. So a busy source may spend one part in rowShare of
-// its processors' time on reading them, if that gives more than busyBytes. A source that is short of time, or whose disk is
-// slow, reads them slowly, and so falls back to busyBytes by itself.
+// Rows and packed history are cheap to send. So a busy source may spend one part in readShare of its processors' time on
+// reading them, if that gives more than busyBytes. A source that is short of time, or whose disk is slow, reads them slowly,
+// and so falls back to busyBytes by itself. journal/decisions/join-at-link-speed.md has the figures.
 const (
-	rowShare = 32
-	// rowFactor bounds the gain, so that commits keep over half of a source's link of 1 Gbit/s.
-	rowFactor = 4
+	readShare = 16
+	// narrowFactor bounds the gain, so that commits keep over half of a source's link of 1 Gbit/s.
+	narrowFactor = 4
+	// wideFactor bounds it instead while the connection's packets wait under shortQueue, so its link cannot be full.
+	wideFactor = 16
+	shortQueue = time.Millisecond
 )
 
-// weightOfRows returns as how many bytes some rows count that took so long to read.
-func weightOfRows(bytes int, took time.Duration, processors int) int {
-	return min(bytes, max(bytes/rowFactor, int(took.Seconds()*rowShare/float64(processors)*busyBytes)))
+// hasRoom tells whether a connection's round trips show that its packets wait nowhere.
+func hasRoom(present, least time.Duration) bool { return present > 0 && present-least < shortQueue }
+
+// weightOf returns as how many bytes some count that took so long to read.
+func weightOf(bytes int, took time.Duration, processors int, room bool) int {
+	factor := narrowFactor
+	if room {
+		factor = wideFactor
+	}
+	return min(bytes, max(bytes/factor, int(took.Seconds()*readShare/float64(processors)*busyBytes)))
 }
 
 // After a stall, the writes that piled up have 2 s to commit, and need all that the machine has. So bulk

@@ -82,10 +82,21 @@ func TestAStallIsSeenThoughNobodyAsksForAnything(t *testing.T) {
 	})
 }
 
-func TestRowsGoFasterOnlyWhileTheyAreCheap(t *testing.T) {
-	for took, want := range map[time.Duration]int{time.Millisecond: busyBytes / 4, time.Second / 8: busyBytes / 2, time.Second: busyBytes} {
-		if got := weightOfRows(busyBytes, took, 8); got != want {
-			t.Errorf("rows that took %v weigh %d, not %d", took, want, got)
+func TestStreamsGoFasterOnlyWhileTheyAreCheapAndTheLinkHasRoom(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		took, present, least time.Duration
+		want                 int
+	}{
+		{took: ms, present: ms / 2, least: ms / 10, want: busyBytes / 16},
+		{took: ms, present: 80*ms + ms/2, least: 80 * ms, want: busyBytes / 16},
+		{took: ms, present: 2 * ms, least: ms / 10, want: busyBytes / 4},
+		{took: ms, want: busyBytes / 4}, // The system does not tell round trips.
+		{took: 250 * ms, present: ms / 2, least: ms / 10, want: busyBytes / 2},
+		{took: time.Second, present: ms / 2, least: ms / 10, want: busyBytes},
+	} {
+		if got := weightOf(busyBytes, c.took, 8, hasRoom(c.present, c.least)); got != c.want {
+			t.Errorf("%+v: the bytes weigh %d", c, got)
 		}
 	}
 }

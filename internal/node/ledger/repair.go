@@ -16,18 +16,32 @@ const fillBytesPerBase = 64 << 20
 // checks the signatures of the waypoints. Their hole closes once the disk has given them back. The ledger
 // keeps the hashes of the holes beside them, so that it can prove them too. Any goroutine may call it.
 func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
+	w, err := l.admit(s, size, proof)
+	if err != nil {
+		return err
+	}
+	return l.storeInHoles(w, Span{s.First, s.End()})
+}
+
+// admit checks a stretch, learns the hashes beside it, and waits until the archive can take another pack.
+func (l *Ledger) admit(s *Stretch, size uint64, proof []merkle.Hash) (*window, error) {
 	w, err := l.verify(s, size, proof)
 	if err = cmp.Or(err, l.failed()); err != nil {
-		return err
+		return nil, err
 	}
 	l.archive.learn(besideProof(w, Span{s.First, s.End()}, size, proof))
 	if _, short := l.archive.catalog.counts(); short > backlogPacks {
 		_, _ = l.tidyOnce() // A failure to write shows below.
 	}
-	for _, hole := range l.archive.holes.within(Span{s.First, s.End()}) {
+	return w, nil
+}
+
+// storeInHoles stores what the holes lack of a span of a proved window.
+func (l *Ledger) storeInHoles(w *window, span Span) error {
+	for _, hole := range l.archive.holes.within(span) {
 		bytes := 0
-		for _, data := range s.Entries[hole.First-s.First : hole.End-s.First] {
-			bytes += len(data)
+		for position := hole.First; position < hole.End; position++ {
+			bytes += len(w.entry(position))
 		}
 		if err := l.archive.storeWindow(w, hole); err != nil {
 			return err

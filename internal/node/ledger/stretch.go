@@ -19,6 +19,8 @@ type Stretch struct {
 	Edge      []merkle.Hash // the complete subtrees that make up the tree of size First, largest first
 	Entries   [][]byte
 	Waypoints []*entry.Certificate // those kept whose last entry is here
+
+	hashed *window // if Unpack has made it
 }
 
 // End returns the size of the tree at the end of the stretch.
@@ -56,16 +58,35 @@ func (l *Ledger) BaseRoot(s *Stretch) (merkle.Hash, error) {
 	return merkle.Root(w, s.End())
 }
 
-// window hashes the stretch.
-func (s *Stretch) window(height int) (*window, error) {
+func (s *Stretch) emptyWindow(height int) (*window, error) {
 	if s.First&(1<<height-1) != 0 || len(s.Edge) != bits.OnesCount64(s.First) {
 		return nil, errors.New("a stretch of history does not begin at a bundle, or has the wrong edge")
 	}
-	w := newWindow(height, s.First, s.Edge)
+	return newWindow(height, s.First, s.Edge), nil
+}
+
+// hash returns the window of the entries alone.
+func (s *Stretch) hash(height int) (*window, error) {
+	if s.hashed != nil {
+		return s.hashed, nil
+	}
+	w, err := s.emptyWindow(height)
+	if err != nil {
+		return nil, err
+	}
 	hasher := treehash.New()
 	defer hasher.Release()
 	for i, data := range s.Entries {
 		w = w.put(hasher, s.First+uint64(i), data, hasher.Leaf(data))
+	}
+	return w, nil
+}
+
+// window hashes the stretch, and checks its waypoints against that.
+func (s *Stretch) window(height int) (*window, error) {
+	w, err := s.hash(height)
+	if err != nil {
+		return nil, err
 	}
 	for _, c := range s.Waypoints {
 		if c.Size <= s.First || c.Size > s.End() {
