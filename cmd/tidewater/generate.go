@@ -62,6 +62,7 @@ node uses, and gives every node a copy. The bills are those that 'bench --bills'
 	flags.Uint64Var(&config.Events, "events", 0, "add this many writes of the whole traffic mix among them, on other bills")
 	flags.Uint64Var(&config.Bytes, "bytes", 0, "add this many random bytes among them, as records of 64,000 bytes")
 	flags.BoolVar(&config.Upload, "upload", false, "send full packs straight to the bucket in each node's settings, and keep none on disk")
+	flags.BoolVar(&config.Link, "link", false, "let the nodes share packs and tables by hard links, to save space; damage to one then hits all")
 	flags.IntVar(&config.Batch, "batch", 64, "writes per signature")
 	flags.Uint64Var(&config.Seed, "seed", 1, "fixes the choices of --events")
 	flags.StringVar(&config.Node, "node", "", "give the ledger to this node only; with one --time, each machine makes the same")

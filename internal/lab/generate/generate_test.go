@@ -3,6 +3,7 @@ package generate_test
 import (
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -42,9 +43,20 @@ func TestNetworkCarriesOnFromAGeneratedLedger(t *testing.T) {
 	if err != nil || first.Added < 59_000 || first.Size-first.Added > 1000 {
 		t.Fatalf("the first whole run gives %+v, %v", first, err)
 	}
-	second, err := generate.Run(t.Context(), network, generate.Config{Bills: 10_500, Batch: 1})
+	second, err := generate.Run(t.Context(), network, generate.Config{Bills: 10_500, Batch: 1, Link: true})
 	if err != nil || second.Added != 503 {
 		t.Fatalf("500 more bills, after an election entry and between two root entries, give %+v, %v", second, err)
+	}
+	shared := 0
+	tables, _ := filepath.Glob(filepath.Join(network.DataDir("n1"), "state", "store", "*.table"))
+	for _, table := range tables {
+		own, _ := os.Stat(table)
+		if other, err := os.Stat(filepath.Join(network.DataDir("n2"), "state", "store", filepath.Base(table))); err == nil && os.SameFile(own, other) {
+			shared++
+		}
+	}
+	if shared == 0 {
+		t.Errorf("n2 shares none of the %d tables of n1", len(tables))
 	}
 
 	if err := network.Up(t.Context()); err != nil {
