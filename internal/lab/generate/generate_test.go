@@ -82,7 +82,8 @@ func TestNodesThatAreGeneratedApartHoldOneLedger(t *testing.T) {
 		t.Fatal(err)
 	}
 	var roots []merkle.Hash
-	config := generate.Config{Bills: 5000, Events: 20_000, Batch: 64, Time: time.Now()}
+	// No entry may be dated an hour past the voters' clocks in the log, so this needs a clock entry too.
+	config := generate.Config{Bills: 5000, Events: 20_000, Batch: 64, Time: time.Now().Add(time.Hour)}
 	for _, config.Node = range network.Nodes()[:2] {
 		result, err := generate.Run(t.Context(), network, config)
 		if err != nil || !slices.Equal(result.Nodes, []string{config.Node}) {
