@@ -12,6 +12,9 @@ func PresentName(*os.File) (string, error) { return "", errors.ErrUnsupported }
 
 func dropCache(*os.File) {}
 
+// SyncVolume is supported only on Linux.
+func SyncVolume(string) error { return errors.ErrUnsupported }
+
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 
 func writeFailure(f *os.File) error { return f.Sync() }

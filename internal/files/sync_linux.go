@@ -2,10 +2,24 @@ package files
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
+
+// SyncVolume makes every file durable that is on one file system with a folder, if the system can do that and tell of a failure.
+// It also waits for what other programs have written there. After an error, sync the files one by one.
+func SyncVolume(dir string) error {
+	var system unix.Utsname
+	var major, minor int
+	if err := unix.Uname(&system); err != nil {
+		return err
+	} else if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil || major*1000+minor < 5008 {
+		return errors.ErrUnsupported // See writeFailure.
+	}
+	return syncFileSystem(dir)
+}
 
 // syncFileSystem makes every file durable that is on one file system with a folder. It refuses all but the local kinds that
 // are known to do that, since a share or FUSE may return without asking its server to sync.

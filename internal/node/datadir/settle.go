@@ -3,9 +3,20 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// To sync a file costs a flush of the disk even if the file is clean, and ten years make 100,000 files.
+// See journal/bugs/disks/start-syncs-every-file.md.
+const (
+	manyFiles   = 1024
+	syncsAtOnce = 32 // They share their flushes.
 )
 
 // settle syncs all that the stores are about to find. The node has synced its own files, but a copy of them that has been
@@ -24,22 +35,49 @@ func (c Config) settle() error {
 }
 
 // syncFolder syncs a folder's files, and those of its own folders if asked. What is missing or cannot be read is for the stores to judge.
-func (c Config) syncFolder(dir string, withFolders bool) (failed error) {
-	names, err := c.FS.List(dir)
+func (c Config) syncFolder(dir string, withFolders bool) error {
+	names, err := c.namesToSync(dir)
 	if err != nil {
 		return nil
 	}
+	var syncs errgroup.Group
+	if syncs.SetLimit(1); disk.NativeFiles(c.FS) {
+		syncs.SetLimit(syncsAtOnce)
+	}
 	for _, name := range names {
-		path := c.FS.PathJoin(dir, name)
-		switch info, err := c.FS.Stat(path); {
-		case err != nil, name == lockFile: // To close that would unlock it.
-		case info.Mode().IsRegular():
-			if file, err := c.FS.Open(path); err == nil {
-				failed = errors.Join(failed, file.Sync(), file.Close())
+		syncs.Go(func() error {
+			path := c.FS.PathJoin(dir, name)
+			switch info, err := c.FS.Stat(path); {
+			case err != nil, name == lockFile: // To close that would unlock it.
+			case info.Mode().IsRegular():
+				if file, err := c.FS.Open(path); err == nil {
+					return errors.Join(file.Sync(), file.Close())
+				}
+			case info.IsDir() && withFolders:
+				return c.syncFolder(path, false)
 			}
-		case info.IsDir() && withFolders:
-			failed = errors.Join(failed, c.syncFolder(path, false))
+			return nil
+		})
+	}
+	return errors.Join(syncs.Wait(), disk.SyncDir(c.FS, dir))
+}
+
+// namesToSync lists a folder. If that has many files, it syncs their whole volume, and lists only what may lead to another.
+func (c Config) namesToSync(dir string) (names []string, err error) {
+	if !disk.NativeFiles(c.FS) {
+		return c.FS.List(dir)
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	entries, err := folder.ReadDir(0)
+	synced := len(entries) >= manyFiles && files.SyncVolume(dir) == nil
+	for _, e := range entries {
+		if !synced || !e.Type().IsRegular() {
+			names = append(names, e.Name())
 		}
 	}
-	return errors.Join(failed, disk.SyncDir(c.FS, dir))
+	return names, err
 }
