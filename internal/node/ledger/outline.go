@@ -27,7 +27,10 @@ type outline struct {
 	high  pack.Hashes            // whole segments, and above
 	low   map[uint64]pack.Hashes // by segment, while that has no full pack
 
-	saved int // the length of high when it was stored; under Ledger.upkeep
+	// These are under Ledger.upkeep.
+	saved        int    // the length of high when it was stored
+	leading      []byte // the hashes of the first segments, encoded
+	leadingCount uint64
 }
 
 // rootsName is the file beside the base that holds the hashes of whole segments.
@@ -147,27 +150,50 @@ func (a *archive) forBase(holes []Span) pack.Hashes {
 
 // saveRoots durably stores the hashes of whole segments, if there are new ones.
 func (a *archive) saveRoots(path string) error {
-	o, roots := &a.outline, pack.Hashes{}
+	o := &a.outline
 	o.mutex.RLock()
-	count := len(o.high)
-	if count != o.saved {
-		maps.Copy(roots, o.high)
-	}
-	o.mutex.RUnlock()
-	if count == o.saved {
+	unchanged := len(o.high) == o.saved
+	if o.mutex.RUnlock(); unchanged {
 		return nil
 	}
-	lowest := maps.Clone(roots)
-	maps.DeleteFunc(lowest, func(s Subtree, _ merkle.Hash) bool {
-		_, left := roots[Subtree{Level: s.Level - 1, Index: 2 * s.Index}]
-		_, right := roots[Subtree{Level: s.Level - 1, Index: 2*s.Index + 1}]
-		return left && right
-	})
-	err := disk.ReplaceFile(a.fs, path, disk.Seal(appendSubtrees([]byte{format}, lowest), 0, 0))
+	encoded, count := o.encodeHigh()
+	err := disk.ReplaceFile(a.fs, path, disk.Seal(encoded, 0, 0))
 	if err == nil {
 		o.saved = count
 	}
 	return err
+}
+
+// encodeHigh returns the content of rootsName, and how many hashes that gives. It leaves out those that follow from their children.
+// Ten years have 77,000 segments, so those before the first hole are encoded only once. Call it under Ledger.upkeep.
+func (o *outline) encodeHigh() (encoded []byte, count int) {
+	rest := pack.Hashes{}
+	o.mutex.RLock()
+	for ; ; o.leadingCount++ {
+		s := Subtree{Level: o.height, Index: o.leadingCount}
+		hash, known := o.high[s]
+		if !known {
+			break
+		}
+		o.leading = appendSubtree(o.leading, s, hash)
+	}
+	for s, hash := range o.high {
+		if s.End() > o.leadingCount<<o.height {
+			rest[s] = hash
+		}
+	}
+	count = len(o.high)
+	o.mutex.RUnlock()
+	lowest := slices.DeleteFunc(inOrder(rest), func(s Subtree) bool {
+		_, left := rest[Subtree{Level: s.Level - 1, Index: 2 * s.Index}]
+		_, right := rest[Subtree{Level: s.Level - 1, Index: 2*s.Index + 1}]
+		return left && right
+	})
+	encoded = append(entry.AppendUint([]byte{format}, o.leadingCount+uint64(len(lowest))), o.leading...)
+	for _, s := range lowest {
+		encoded = appendSubtree(encoded, s, rest[s])
+	}
+	return encoded, count
 }
 
 // loadRoots learns what saveRoots stored. If that is lost, the packs have the same hashes.
@@ -230,10 +256,13 @@ func compareSubtrees(x, y Subtree) int {
 func appendSubtrees(b []byte, hashes pack.Hashes) []byte {
 	b = entry.AppendUint(b, uint64(len(hashes)))
 	for _, s := range inOrder(hashes) {
-		hash := hashes[s]
-		b = append(entry.AppendUint(entry.AppendUint(b, uint64(s.Level)), s.Index), hash[:]...)
+		b = appendSubtree(b, s, hashes[s])
 	}
 	return b
+}
+
+func appendSubtree(b []byte, s Subtree, hash merkle.Hash) []byte {
+	return append(entry.AppendUint(entry.AppendUint(b, uint64(s.Level)), s.Index), hash[:]...)
 }
 
 func readSubtrees(r *entry.Reader) pack.Hashes {
