@@ -310,5 +310,6 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
 | [An old ledger, with a disk for each node](measurements/a-disk-each.md) | The second, which held the peak for thirty minutes. |
 | [A node joins a ledger of 400 GB](measurements/a-ledger-of-400-gb.md) | Twelve voters at the peak, with the history in a bucket that spans machines. |
+| [A billion entries](measurements/a-billion-entries.md) | The peak, failures, a join and an audit on such a ledger, and a start with ten years' files. |
 | [Earlier figures](measurements/earlier-figures.md) | The figures of 0.1.0 and the builds around it, those of 0.2.0, further runs of 0.3.0, and some of builds on the way to 0.4.0. |
 | [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md) | Each run beside 0.4.0. |

@@ -302,6 +302,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [A node signed for a copy of its disk that was only in the page cache](disks/moved-disk-not-synced.md)
 - [A volume that had been refused was waited for](disks/refused-volume-is-awaited.md)
 - [A machine that is restored with its counter can lose saved writes (a limit in an odd set of voters)](disks/restored-with-counter.md)
+- [A start took 40 to 49 s with ten years' files](disks/start-syncs-every-file.md)
 - [`found install` exited 0 and founded no disk in a folder that had run another ledger](disks/second-founding-skips-disk.md)
 - [A node took every file on its state's volume for its state, and later deleted it](disks/state-volume-deletes-other-files.md)
 - [Two nodes could run on one `ledger/`](disks/two-nodes-share-a-part.md)
@@ -843,6 +844,7 @@ Feeds, lists, the gateway, the console and the commands.
 
 The tests themselves.
 
+- [`generate` failed five minutes after the network's last clock entry](lab/generate-stops-after-five-minutes.md)
 - [A far region's benchmark "did not end in time" (unexplained)](lab/far-benchmark-ends-late.md)
 - [Three fixes were tested only by seeds that could drift](lab/fixes-rested-on-seeds.md)
 - [`FuzzApply` failed once as its time ran out](lab/fuzz-fails-as-its-time-ends.md)

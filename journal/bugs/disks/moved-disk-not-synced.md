@@ -12,7 +12,7 @@
 
 **Test.** `TestACopyThatANodeHasOpenedSurvivesAPowerCut` lost 192 of 200 entries before. The tester's script, which does not sync, passes.
 
-**Cost.** One sync for each file at a start. 2,000 clean files took 0.4 s on a busy virtual disk. A ledger of 100 million entries has about 800 files in its archive; its start was not measured again.
+**Cost.** One sync for each file at a start. 2,000 clean files took 0.4 s on a busy virtual disk. That was too slow for an old ledger, so large folders [now get a `syncfs` after all](start-syncs-every-file.md).
 
 **The first fix missed the state.** It synced the files of `state/`, but the tables and the manifest are in `state/store/`, and its test looked only at the ledger. A second independent test
 lost the manifest on all three nodes, which past an accepted loss cannot be replayed. The state's folders are now synced too, and the test compares every file of it.
