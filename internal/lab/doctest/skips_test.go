@@ -23,6 +23,7 @@ var maySkip = map[string]string{
 	"document/document_test.go":                         "it reads published samples, which are not ours to commit",
 	"internal/lab/scenario/trade_test.go":               "it reads published samples, which are not ours to commit",
 	"internal/node/disk/direct_linux_test.go":           "it tests a feature of some file systems",
+	"internal/node/datadir/settle_linux_test.go":        "it tests a feature of some file systems",
 	"internal/node/store/aio_linux_test.go":             "it tests a feature of some file systems",
 	"internal/node/state/rowcache/memory_linux_test.go": "it tests a feature of some kernels",
 	"internal/transport/braid/strand_linux_test.go":     "it needs a feature of some kernels",
