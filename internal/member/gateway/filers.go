@@ -40,6 +40,10 @@ func (c *call) markOf(instruction string) []byte {
 }
 
 func (c *call) readFilers(ctx context.Context, instruction string) (found filers, _ error) {
+	if c.person.MayBeAlias {
+		return found, refuse(http.StatusForbidden, "same-person", `the "sub" of an access token may differ from that of the same person's sign-in, so this token can neither file nor approve: `+
+			`set "person_claim" to a claim that the provider puts in both, such as "oid"`)
+	}
 	mark, row := c.markOf(instruction), sha256.Sum256([]byte(instruction))
 	for slot := range maxFilers {
 		ref := fmt.Sprintf("tidewater-filer/%x/%d", row[:16], slot)

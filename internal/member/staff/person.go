@@ -16,6 +16,8 @@ type Person struct {
 	Name   string // for people to read
 	Expiry time.Time
 	Groups []Group // those of the settings that the person is in, in the settings' order
+	// MayBeAlias says that the same person may have another ID in another token.
+	MayBeAlias bool
 }
 
 func (s *Settings) personOf(token *oidc.IDToken) (*Person, error) {
@@ -27,6 +29,7 @@ func (s *Settings) personOf(token *oidc.IDToken) (*Person, error) {
 	if p.ID, _ = claims[s.PersonClaim].(string); p.ID == "" || len(p.ID) > maxClaimLength {
 		return nil, fmt.Errorf("its claim %q is not a text of 1 to %d bytes", s.PersonClaim, maxClaimLength)
 	}
+	p.MayBeAlias = s.PersonClaim == "sub" && s.isPersonsAccessToken(token, claims)
 	if p.Name, _ = claims[s.NameClaim].(string); p.Name == "" || len(p.Name) > maxClaimLength {
 		p.Name = p.ID
 	}
@@ -40,6 +43,13 @@ func (s *Settings) personOf(token *oidc.IDToken) (*Person, error) {
 		}
 	}
 	return p, nil
+}
+
+// isPersonsAccessToken tells whether a token is neither the console's ID token nor one that a system has got for itself. Providers
+// need not give it the "sub" of the person's ID token, and some do not.
+func (s *Settings) isPersonsAccessToken(token *oidc.IDToken, claims map[string]any) bool {
+	isIDToken := slices.Contains(token.Audience, s.ClientID) && claims["scope"] == nil && claims["scp"] == nil
+	return !isIDToken && !slices.Contains([]any{claims["client_id"], claims["azp"], claims["cid"]}, any(token.Subject))
 }
 
 // Role returns what the person may do, and the profile that signs. It takes the writes of the first group that has any,

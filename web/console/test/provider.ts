@@ -1,5 +1,5 @@
 // A real OpenID Connect provider on loopback. Its page signs in whoever types a name.
-import { generateKeyPairSync, randomUUID } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync, type JsonWebKey, randomUUID, sign } from "node:crypto";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -65,6 +65,13 @@ export class IdentityProvider {
     const headers = { Authorization: `Basic ${btoa(`batch:${SECRET}`)}`, Connection: "close" };
     const response = await fetch(`${this.issuer}/token`, { method: "POST", headers, body: new URLSearchParams({ grant_type: "client_credentials", resource }) });
     return ((await response.json()) as { access_token: string }).access_token;
+  }
+
+  /** accessToken returns one that another application has got for a person. Some providers give it a "sub" of its own. */
+  accessToken(key: JsonWebKey, name: string): string {
+    const claims = { iss: this.issuer, aud: AUDIENCE, client_id: "app", sub: `app-${name}`, email: `${name}@bank.example`, groups: this.groups.get(name), exp: Math.floor(Date.now() / 1000) + 3600 };
+    const text = [{ alg: "RS256", kid: key.kid }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+    return `${text}.${sign("sha256", Buffer.from(text), createPrivateKey({ key, format: "jwk" })).toString("base64url")}`;
   }
 
   close(): void {

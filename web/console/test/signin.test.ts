@@ -171,6 +171,20 @@ test("a renewal counts as a filing, however its id is spelt", async () => {
   assert.equal(await approve(second, bob, id, 3), "ok");
 });
 
+test("a person's access token is no second person", async () => {
+  const [signedIn, access] = [await tokenOf("both"), provider.accessToken(key, "both")];
+  assert.equal(await approve(first, access, await file(signedIn, "TWO-SUBS")), "403 same-person");
+  const refusal = await api(first, access, "bills/transfer", { id: issue("BY-APP"), version: 1, to: "bank2" });
+  assert.equal(refusal.outcome, "403 same-person");
+  assert.match(refusal.detail, /person_claim/);
+  assert.equal(await approve(first, signedIn, await file(await provider.systemToken(), "BY-BATCH")), "ok");
+
+  const byEmail = await start("by-email", { person_claim: "email" });
+  const { instruction } = await api(byEmail, access, "bills/transfer", { id: "shipper1/BY-APP", version: 1, to: "bank2" });
+  assert.equal(await approve(byEmail, signedIn, instruction), "403 same-person");
+  assert.equal(await approve(byEmail, provider.accessToken(key, "bob"), instruction), "ok");
+});
+
 test("a gateway with another salt secret takes no approval from the filer", async () => {
   const home = join(network.dir, "resalted");
   network.as("bank1", "member", "key", "add", home);
