@@ -11,24 +11,38 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// ledgerID returns the ledger's id for one that a caller has typed.
-func (s *sealer) ledgerID(ctx context.Context, read Read, kind trade.Kind, id string) (string, error) {
+// readByNumber calls get with the ledger's id for one that a caller has typed.
+func readByNumber[T any](ctx context.Context, s *sealer, read Read, kind trade.Kind, id string, get func(id string) (*T, error)) (*T, error) {
 	normal, err := normalizeID(kind, id)
 	if err != nil {
-		return id, nil //nolint:nilerr // the read says what is wrong with it
+		return get(id) // which says what is wrong with it
+	} else if kind != trade.KindBill && kind != trade.KindCredit {
+		return get(normal)
 	}
-	t, err := s.resolve(ctx, read, sealing.Name{Kind: kind, ID: normal})
-	return t.id, err
+	name, issuer := sealing.Name{Kind: kind, ID: normal}, trade.Issuer(normal)
+	if s.keyring == nil && !s.isKnownToSeal(issuer) && !trade.IsSealed(normal) {
+		saved, err := get(normal)
+		if !hasRule(err, trade.RuleNotFound) {
+			return saved, err
+		} else if roster, unread := s.freshRoster(ctx, read); unread != nil || roster.SealingOf(issuer).NumberKey == nil {
+			return nil, cmp.Or(unlessDenied(unread), err)
+		}
+		return nil, cmp.Or(s.checkReads(ctx, read), err)
+	}
+	t, err := s.resolve(ctx, read, name)
+	if err == nil && s.keyring != nil && !read.Stale && !trade.IsSealed(normal) && s.isKnownToSeal(issuer) {
+		_, err = s.checkBookForTwin(ctx, read, name, t.id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return get(t.id)
 }
 
 // readOpened reads a document by the id that a caller has typed, and opens the answer. open must not change what it is given.
 func readOpened[T any](ctx context.Context, c *Client, read Read, kind trade.Kind, id string, get func(id string) (*T, error), open func(sealing.View, T) T) (*T, error) {
 	s := c.sealer()
-	id, err := s.ledgerID(ctx, read, kind, id)
-	if err != nil {
-		return nil, err
-	}
-	saved, err := get(id)
+	saved, err := readByNumber(ctx, s, read, kind, id, get)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,8 @@ import (
 
 // Write gives a write on sealed documents its envelope, as it leaves. So no instruction has one, and a repeat may have another.
 func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved, err error) {
-	if write.Op == trade.OpFileInstruction && k.sealer.keyring == nil {
-		if err := k.checkClearFiling(ctx, write); err != nil {
+	if write.Op == trade.OpFileInstruction {
+		if err := k.checkFiledSeed(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -46,36 +46,6 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 	}
 	e.Envelope = first.Envelope
 	return k.Client.Write(ctx, e.Write())
-}
-
-// checkClearFiling keeps a profile with no seeds from filing the number of what is, or must be, a sealed document.
-// The rules do not judge a filed write, so that number and its customers would be on the ledger for good.
-func (k *actionKeys) checkClearFiling(ctx context.Context, filing entry.Write) error {
-	outer, err := trade.ParseEvent(filing)
-	if err != nil {
-		return errorf(Refused, trade.RuleMalformed, "%v", err)
-	}
-	e, err := (&trade.Instruction{Body: outer.Filed}).Event()
-	if err != nil {
-		return errorf(Refused, trade.RuleMalformed, "%v", err)
-	}
-	roster, err := k.sealer.freshRoster(ctx, Read{})
-	if err != nil {
-		return notYet(err)
-	}
-	for _, name := range append(sealing.Names(&e), sealing.Name{Kind: trade.KindCredit, ID: e.Claim.Credit}) {
-		issuer := trade.Issuer(name.ID)
-		if name.Kind != trade.KindBill && name.Kind != trade.KindCredit || trade.IsSealed(name.ID) || roster.SealingOf(issuer).NumberKey == nil {
-			continue
-		}
-		if exists, err := k.sealer.exists(ctx, Read{}, name); err != nil {
-			return notYet(err)
-		} else if !exists {
-			return errorf(NotNow, RuleOldSeeds, "%s seals its numbers, and this profile has no seeds, so every member could read what it filed on %v %s: "+
-				"take them from another profile with 'tidewater member seeds'", issuer, name.Kind, name.ID)
-		}
-	}
-	return nil
 }
 
 // isWithheld tells whether an error is the client's own objection to a write, which the rules may allow.
@@ -150,6 +120,11 @@ func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []b
 	} else if err := k.checkNoTwins(ctx, e, state, documents); err != nil {
 		return nil, err
 	}
+	if isNote(e.Op) && e.Approval != nil { // It may be a grant: see checkGrantee.
+		if _, err := k.sealer.freshRoster(ctx, Read{}); err != nil {
+			return nil, err
+		}
+	}
 	err = k.sealer.underRoster(ctx, func(roster *governance.Roster) error {
 		grants, err := k.grants(roster, e, documents, state.credit)
 		if err == nil {
@@ -213,15 +188,16 @@ func (k *actionKeys) grants(roster *governance.Roster, e *trade.Event, documents
 	return grants, nil
 }
 
-// checkGrantee refuses a grant that would be a plain note.
+// checkGrantee refuses a grant that would be a plain note. It reads the present keys, since a grant often follows its reader's new seed.
 func (k *actionKeys) checkGrantee(ctx context.Context, a *Action, t target) error {
 	if !trade.IsSealed(t.id) || !isNote(a.Op) || a.File != nil {
 		return errorf(WrongCall, trade.RuleMalformed, "a grant is a note with no file on a sealed bill or credit, and every member can read a clear one")
 	}
-	return k.sealer.underRoster(ctx, func(roster *governance.Roster) error {
-		if _, known := roster.Member(a.GrantTo); !known {
-			return errorf(NotNow, trade.RuleUnknownMember, "%.40q is not a member", a.GrantTo)
-		}
-		return nil
-	})
+	roster, err := k.sealer.freshRoster(ctx, Read{})
+	if err != nil {
+		return err
+	} else if _, known := roster.Member(a.GrantTo); !known {
+		return errorf(NotNow, trade.RuleUnknownMember, "%.40q is not a member", a.GrantTo)
+	}
+	return nil
 }

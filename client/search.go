@@ -91,6 +91,8 @@ type SearchPage struct {
 	Counts   []StateCount `json:"counts"` // what the total would be for each state, where that is not 0
 	Items    []Match      `json:"items"`
 	Next     string       `json:"next,omitempty"` // empty at the end
+	// Unreadable counts the sealed documents that are left out, and might match: the book lacks their number, or a customer that they have had.
+	Unreadable int `json:"unreadable,omitempty"`
 	// Lost lists the entries that the book lacks since the members have accepted their loss. It does not show what they did.
 	Lost []governance.Span `json:"lost,omitempty"`
 }
@@ -112,7 +114,7 @@ func (c *Client) Search(ctx context.Context, read Read, query SearchQuery) (*Sea
 		var found *book.Found
 		err := c.askBook(ctx, order, read, query.Progress, func(b book.Book, names []string) (_ book.Place, err error) {
 			filter := filter
-			filter.Customers = spellings(party, names)
+			filter.Customers, filter.Unread = spellings(party, names)
 			found, err = b.Search(filter)
 			return found.Place, err
 		})
@@ -159,20 +161,21 @@ func (q *SearchQuery) filter(auditor bool) (f book.Filter, customer trade.Party,
 }
 
 // spellings returns a customer as it is written for each name in which the member acts, unless it has a member already.
-func spellings(customer trade.Party, names []string) (parties []string) {
+func spellings(customer trade.Party, names []string) (parties, unread []string) {
 	if customer.Customer == "" {
-		return nil
+		return nil, nil
 	} else if customer.Member != "" {
 		names = []string{customer.Member}
 	}
 	for _, name := range names {
 		parties = append(parties, trade.Party{Member: name, Customer: customer.Customer}.String())
+		unread = append(unread, unreadCustomerOf(name))
 	}
-	return parties
+	return parties, unread
 }
 
 func (c *Client) searchPage(ctx context.Context, filter book.Filter, found *book.Found) (*SearchPage, error) {
-	page := &SearchPage{Position: found.Place.Next - 1, Counts: []StateCount{}, Items: make([]Match, len(found.Documents)), Lost: found.Lost}
+	page := &SearchPage{Position: found.Place.Next - 1, Counts: []StateCount{}, Items: make([]Match, len(found.Documents)), Unreadable: found.Unreadable, Lost: found.Lost}
 	if found.Next != 0 {
 		page.Next = strconv.FormatInt(found.Next, 10)
 	}

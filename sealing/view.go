@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -98,6 +99,7 @@ func isRead(ledgerID, shownID string, texts ...string) bool {
 }
 
 // Event opens an event, or the one that it files. readable says that its own document, and all that it says of that, could be read.
+// So could each bill that it presents, replaces or issues.
 func (v View) Event(e trade.Event) (opened trade.Event, readable bool) {
 	o := v.spelling().event(e)
 	if filed, err := (&trade.Instruction{Body: e.Filed}).Event(); err == nil {
@@ -105,6 +107,14 @@ func (v View) Event(e trade.Event) (opened trade.Event, readable bool) {
 		return o, readable
 	} else if trade.KindOf(e.Op) == trade.KindRecord {
 		return o, true
+	}
+	for _, b := range e.Issued {
+		if _, readable := v.Bill(trade.Bill{ID: b.ID, Holder: b.Holder, Endorsee: b.Endorsee}); !readable {
+			return o, false
+		}
+	}
+	if (e.Op == trade.OpPresent || e.Op == trade.OpReplace) && slices.ContainsFunc(o.Bills, func(b trade.BillVersion) bool { return trade.IsSealed(b.ID) }) {
+		return o, false
 	}
 	return o, isRead(e.Document, o.Document, o.Holder.Customer, o.Endorsee.Customer, o.Offer.To.Customer, o.Beneficiary.Customer, o.Drawing,
 		o.Claim.Holder.Customer, o.Claim.Endorsee.Customer, o.Claim.Offer.To.Customer)

@@ -111,10 +111,41 @@ func (s *step) checkNumbering(id string, label Label) error {
 	case s.saved:
 	case IsSealed(id) && !bytes.Equal(label.NumberKey, key):
 		return rules.NotNow(governance.RuleNumberKey, "%s is sealed under a number key that is not the present one of %s", id, Issuer(id))
-	case !IsSealed(id) && key != nil:
-		return rules.Refuse(RuleSealsNumbers, "%s has published a number key, so each new number of its must be sealed: use a profile that has its seeds", Issuer(id))
+	case !IsSealed(id) && key != nil: // These bytes can never be saved, but the same call may have been, by a client that sealed it.
+		return rules.NotNow(RuleSealsNumbers, "%s has published a number key, so each new number of its must be sealed: use a profile that has its seeds", Issuer(id))
 	}
 	return nil
+}
+
+// checkFiledNumbers keeps a filing from putting on the ledger a clear number, and its customers, that the write itself could not.
+// A number that has not been issued may be that of a sealed document. Even an issuer with no number key may have lost one in a recovery.
+func (s *step) checkFiledNumbers(filed *Event) (denial error) {
+	check := func(kind Kind, id string, mayBeNew bool) {
+		switch {
+		case id == "" || IsSealed(id) || s.rows.Get(s.key(kind, id)) != nil:
+		case mayBeNew && s.numberKeyOf(id) == nil:
+		case mayBeNew:
+			denial = worse(denial, s.checkNumbering(id, Label{}))
+		default:
+			denial = worse(denial, rules.NotNow(RuleNotFound, "%s %s has not been issued, so no write on it can be filed", kind, id))
+		}
+	}
+	if kind := KindOf(filed.Op); s.has(governance.Sealing) && (kind == KindBill || kind == KindCredit) {
+		check(kind, filed.Document, ops[filed.Op].traits&creates != 0 && filed.Version == 0 || filed.Op == OpCertify && filed.Claim.Version == 0)
+		check(KindCredit, filed.Claim.Credit, false)
+		for _, b := range filed.Bills {
+			check(KindBill, b.ID, false)
+		}
+		for i := range filed.Issued {
+			check(KindBill, filed.Issued[i].ID, true)
+		}
+	}
+	return denial
+}
+
+// mayGrant tells whether the event is a note on a sealed document. That is how a key is passed on, so it is open after leaving.
+func (e *Event) mayGrant() bool {
+	return (e.Op == OpNoteBill || e.Op == OpNoteCredit) && IsSealed(e.Document)
 }
 
 func (s *step) numberKeyOf(id string) []byte {

@@ -83,8 +83,8 @@ func TestAnIssuerWithANumberKeyIssuesOnlySealedNumbersUnderIt(t *testing.T) {
 	w.publishNumberKey("shipper1", 1)
 	w.play(t, line{"refused malformed", "shipper1", trade.IssueBill(sealedBill, 0, trade.BillTerms{Holder: party("bank1")})},
 		line{saved, "shipper1", issueBillAs(sealedBill, 0, "bank1")}, line{"earlier", "shipper1", issueBillAs(sealedBill, 0, "bank2")},
-		line{"refused seals-numbers", "shipper1", issueBillAs("shipper1/NEW", 0, "bank1")},
-		line{"refused seals-numbers", "bank1", issueCreditAs(creditID, "bank2")},
+		line{"not now seals-numbers", "shipper1", issueBillAs("shipper1/NEW", 0, "bank1")},
+		line{"not now seals-numbers", "bank1", issueCreditAs(creditID, "bank2")},
 		line{"refused seals-numbers", "bank2", trade.Certify("shipper1/NEW", "c", trade.Claim{})},
 		line{saved, "bank2", trade.Certify("shipper2/NEW", "c", trade.Claim{})})
 	for _, id := range []string{billID, sealedBill} { // Either kind is issued again as it was.
@@ -95,8 +95,37 @@ func TestAnIssuerWithANumberKeyIssuesOnlySealedNumbersUnderIt(t *testing.T) {
 	fresh := func(key byte) []trade.IssuedBill {
 		return []trade.IssuedBill{{ID: sealedID("shipper1", "N"), Holder: party("bank2"), Label: labelUnder(key)}}
 	}
-	w.play(t, line{"refused seals-numbers", "shipper1", trade.Replace(billAt(4), successors("bank2", "X"))},
+	w.play(t, line{"not now seals-numbers", "shipper1", trade.Replace(billAt(4), successors("bank2", "X"))},
 		line{"not now number-key", "shipper1", trade.Replace(billAt(4), fresh(2))}, line{saved, "shipper1", trade.Replace(billAt(4), fresh(1))})
+}
+
+func TestNoFilingHoldsAClearNumberThatMayBeSealed(t *testing.T) {
+	w := newWorld()
+	w.play(t, line{saved, "shipper1", issueBillAs(billID, 0, "bank1")}, line{saved, "bank1", issueCreditAs(creditID, "bank2")})
+	w.publishNumberKey("shipper1", 1)
+	claim := trade.Claim{Version: 1, State: trade.Active, Holder: party("bank1"), Credit: "bank1/NEW", Drawing: "1"}
+	unfiled := []line{
+		{"not now seals-numbers", "shipper1", issueBillAs("shipper1/NEW", 0, "bank1")},
+		{"not now seals-numbers", "shipper1", trade.Replace(billAt(1), successors("bank1", "X"))},
+		{"not now seals-numbers", "bank1", trade.Certify("shipper1/NEW", "c", trade.Claim{})},
+		{"not now not-found", "bank1", trade.Certify(billID, "c", claim)},
+		{"not now not-found", "bank1", trade.Pledge("shipper1/NEW", 1)},
+		{"not now not-found", "bank1", trade.Pledge("shipper2/NEW", 1)},
+		{"not now not-found", "bank2", present(creditID, "1", []trade.BillVersion{{ID: "shipper1/NEW", Version: 1}})},
+	}
+	file := func(want, member string, write entry.Write) {
+		t.Helper()
+		w.play(t, line{want, member, trade.FileInstruction(member, 0, write)})
+	}
+	for _, l := range unfiled {
+		file(l.want, l.who, l.write)
+	}
+	file(saved, "bank1", trade.Pledge(billID, 1))
+	file(saved, "bank1", trade.Pledge(sealedBill, 1))
+	file(saved, "bank1", trade.Certify("shipper2/NEW", "c", trade.Claim{}))
+	file(saved, "shipper2", issueBillAs("shipper2/NEW", 0, "bank1"))
+	w.setVersion(5)
+	file(saved, "bank1", trade.Pledge("shipper2/NEW", 1))
 }
 
 func TestAnEnvelopeIsInNoRowAndMakesNoOtherWrite(t *testing.T) {

@@ -66,6 +66,9 @@ func writeMatches(w io.Writer, page *client.SearchPage) {
 	for _, count := range page.Counts {
 		fmt.Fprintf(w, "%8d  %s\n", count.Count, count.State)
 	}
+	if page.Unreadable > 0 {
+		fmt.Fprintf(w, "%d more may match, but are sealed, and this profile could not read them. Ask a party to grant their keys.\n", page.Unreadable)
+	}
 	for _, lost := range page.Lost {
 		fmt.Fprintf(w, "The members have accepted the loss of %v, so what happened there is missing.\n", lost)
 	}

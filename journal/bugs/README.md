@@ -633,7 +633,7 @@ Bills, credits, documents and bulk issue.
 - [Three ways to a wrong share through a SWIFT message](trade/swift-messages-gave-wrong-shares.md)
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 - [The first form of sealing trusted old seeds and false payees](trade/sealing-trusted-too-much.md)
-- [Sealing leaves three gaps (open)](trade/sealing-leaves-three-gaps.md)
+- [A client that was behind leaked numbers, approved blindly and denied saved writes (one case is open)](trade/sealing-answered-from-stale-knowledge.md)
 - [The check for twins could tell a rival's node a sealed number](trade/a-twin-check-told-rivals-the-number.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
 - [An approver could not see that a note was a grant](trade/a-grant-passed-for-a-note.md)
@@ -839,6 +839,7 @@ Feeds, lists, the gateway, the console and the commands.
 - [A renewed certificate that could not be loaded was passed over in silence](back-office/bad-renewal-is-silent.md)
 - [A node that left its owner's Prometheus targets raised no alert](back-office/vanished-node-no-alert.md)
 - [Under staff sign-in, a filer could approve in two ways](back-office/filer-approves-own-write.md)
+- [One person counted as two, by an access token](back-office/one-person-under-two-subs.md)
 
 ## Lab
 

@@ -1,7 +1,7 @@
 # Sealing through the gateway and the console, used as a bank would
 
 A model that had not written the code used the gateway, the console in Chromium, the verifier page and the commands of a2e02b23, on three or four node processes on one machine.
-It read the client's source to choose its cases. No saved write was lost. It found two leaks, one approval that should have been stopped, and four wrong answers. Later fixes are not covered.
+It read the client's source to choose its cases. No saved write was lost. It found two leaks, one approval that should have been stopped, and four wrong answers. It does not cover [their fixes](../bugs/trade/sealing-answered-from-stale-knowledge.md).
 
 ## What broke
 

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/sealing"
@@ -46,7 +47,7 @@ func TestAProfileWithoutSeedsNeitherDrawsTwiceNorFilesInTheClear(t *testing.T) {
 		{Op: trade.OpIssueCredit, Document: planted, CreditParties: trade.CreditParties{Beneficiary: party("bank1:acme")}, Expiry: trade.MaxExpiry, Cap: trade.Whole, Commitment: trade.Commitment{1}},
 	} {
 		_, err := d.client("bank2").Do(t.Context(), client.Action{Event: e, HasVersion: true, ForApproval: true})
-		d.equal("the refusal names the seeds", strings.Contains(fmt.Sprint(err), "this profile has no seeds"), true)
+		d.equal("the refusal names the seeds", strings.Contains(fmt.Sprint(err), "lacks the newest seed"), true)
 	}
 	d.equal("a node has a filed text", d.holds(d.NodeDir("n1"), planted), false)
 	d.script(strings.ReplaceAll(`
@@ -76,7 +77,7 @@ func TestTitleOutlivesALostSeed(t *testing.T) {
 		bank1    0 bill release $A --to bank2
 		bank2    0 bill surrender $A
 		shipper1 0 bill accept shipper1/A
-		bank1    1 credit issue --file a --number L --beneficiary bank2 --expiry 2999-01-01 => use a profile that has its seeds
+		bank1    3 credit issue --file a --number L --beneficiary bank2 --expiry 2999-01-01 => lacks the newest seed
 		bank1    3 search --customer acme => lacks the newest seed
 		bank1    2 member seal => whose seed this profile lacks
 		bank1    0 member seal --new-seed
@@ -155,6 +156,7 @@ func TestASuccessorFinishesSealedBusiness(t *testing.T) {
 		bank4    0 credit issue --file a --number L --beneficiary bank2:mill --expiry 2999-01-01
 		bank4    0 member seeds --out bank4.seeds
 		shipper1 0 member seeds --out shipper1.seeds`)
+	id := d.sealedID("bank4", "bill", "shipper1/A")
 	d.changeMembers(governance.MemberChange{Remove: []string{"bank4", "shipper1"}, Succeed: []governance.Succession{{Leaver: "bank4", Successor: "bank1"}, {Leaver: "shipper1", Successor: "shipper2"}}})
 	d.script(`
 		bank2    0 credit present bank4/L --bill shipper1/B --percent 100
@@ -165,9 +167,12 @@ func TestASuccessorFinishesSealedBusiness(t *testing.T) {
 		bank1    0 credit honour bank4/L --in-name-of bank4 --ref h => Already saved
 		bank1    1 bill show shipper1/A
 		bank1    0 member seeds --add bank4.seeds
+		bank1    0 bill grant shipper1/A --in-name-of bank4 --to bank2
+		bank2    0 bill show ` + id + ` => shipper1/A
 		bank1    0 bill transfer shipper1/A --in-name-of bank4 --to bank2:buyer
 		bank2    0 bill surrender shipper1/A --for amendment
 		shipper2 0 member seeds --add shipper1.seeds
+		shipper2 1 bill replace shipper1/A --in-name-of shipper1 --file d --number NEW --blank => no successor
 		shipper2 0 bill accept shipper1/A --in-name-of shipper1
 		shipper2 0 bill issue --in-name-of shipper1 --file c --number A --holder bank2:buyer --blank --version 4
 		bank2    0 bill show shipper1/A => active; bank2:buyer`)
@@ -198,11 +203,23 @@ func TestARecoveryRevivesNoStolenSeedAndNoClearNumbers(t *testing.T) {
 	d.script(`
 		shipper1 0 member seal --new-seed
 		shipper1 0 bill issue --file b --number VOID --holder bank1:acme --blank
+		shipper2 0 bill issue --file b --number PLANTED --holder bank1:acme --blank
 		bank1    0 bill show shipper1/VOID`)
 	must(0, d.Down())
 	d.shell("bank1", fmt.Sprintf("rm -r %s %s %s && mv backup %[1]s", d.DataDir("n1"), d.NodeDir("n2"), d.NodeDir("n3")), 0)
 	d.script("bank1 0 recover --dir " + net)
 	must(0, d.Up(t.Context()))
+	bank := d.client("bank1")
+	_, err := bank.Transfer(t.Context(), "shipper2/"+planted, party("bank1:"+planted), client.AtVersion(1), forApproval)
+	d.wantNotNow("the filing on a void bill", err, trade.RuleNotFound)
+	known.Bug(t, "certified-after-a-void-seal", func() error {
+		if done, err := bank.Certify(t.Context(), "shipper2/"+planted); err == nil {
+			return known.Symptom("position %d has the number in the clear", done.Position)
+		} else if client.ResultOf(err) != client.NotNow {
+			return err
+		}
+		return nil
+	})
 	d.script(`
 		bank1    0 bill show shipper1/KEPT => bank1:acme
 		bank1    1 bill show shipper1/VOID

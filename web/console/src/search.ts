@@ -30,12 +30,13 @@ function filterForm(filter: Filter): Content {
   ];
 }
 
-function results(visit: Visit, { state, ...filter }: Filter, { total, counts, items, next, lost }: SearchPage): Content {
+function results(visit: Visit, { state, ...filter }: Filter, { total, counts, items, next, lost, unreadable }: SearchPage): Content {
   const choice = (label: string, chosen?: string) => (chosen === state ? h("strong", "", label) : link(address("search", chosen ? { ...filter, state: chosen } : filter), label));
   const all = (counts ?? []).reduce((sum, one) => sum + one.count, 0);
   return [
     h("h2", "", `${plural(total, "document")} found`),
     all > 0 && h("p", "row", choice(`Any state (${count(all)})`), counts?.map((one) => choice(`${stateName(one.state)} (${count(one.count)})`, one.state))),
+    !!unreadable && notice("warn", `${plural(unreadable, "sealed document")} that we could not read may match too.`, "Search without a number or customer to list them, and ask a party to grant us their keys."),
     !!lost?.length && notice("warn", "Some of the ledger's history is lost.", "The members have accepted that loss. What happened there is missing here."),
     items?.length ? matches(items) : total > 0 && quiet(emptyPage(visit, "after", next)),
     pager(visit, "after", next),

@@ -90,6 +90,7 @@ export class Signing {
       !!expiry && expiry < Date.now() && notice("warn", "Its last day is past.", `Under these terms the credit expired on ${moment(expiry)}.`),
       write.path.endsWith("/grant") && notice("warn", `This gives ${write.body.to} the key, for good.`, "It can then read the document's number, customers and references, also those to come."),
       preview.unreadable && notice("warn", "It is sealed, and we cannot read all of it.", "Each ~S… only stands for a customer or a drawing."),
+      preview.event === "bill.certify" && preview.sealed_id && notice("warn", "Every member can read the reference.", "It is not sealed, so it should name no customer and no bill."),
       caution && notice("warn", "Caution.", caution),
       quiet(`Key ${about.key} of ${about.name} will sign this. ${preview.sealed_id ? sealedReaders : "Every member can read it, and it"} cannot be removed.`),
       buttons(
