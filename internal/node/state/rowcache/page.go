@@ -1,12 +1,16 @@
 package rowcache
 
-import "math"
+import (
+	"bytes"
+	"math"
+)
 
-// The layout of a page, which is one page of memory.
+// The layout of a page. Its head and its data together take one page of memory.
 const (
 	pageBytes  = 4096
 	maxRecords = 63
-	dataBytes  = pageBytes - 4*(maxRecords+1)
+	headBytes  = 3 * (maxRecords + 1)
+	dataBytes  = pageBytes - headBytes
 
 	// A larger row would push out too many others.
 	maxRecordBytes = dataBytes / 4
@@ -17,98 +21,136 @@ const (
 	growthBytes = 12
 	recordHead  = 2
 
-	spentBit = 1 << 15 // of a record's tag
-	deadTag  = 0       // that of a record that only takes up room
+	deadTag = 0 // that of a record that only takes up room, and of those past the last
 )
 
+// A mark says where a record ends, and has three more bits of its key's hash than the tag has.
+const (
+	endBits   = 1<<12 - 1
+	checkBits = 7 << 12
+	spentBit  = 1 << 15
+)
+
+// shardMemory is the pages of one shard. Their heads lie together. At the start of each page of memory they would all
+// compete for the same few places in the processor's caches. See journal/decisions/less-for-each-write.md.
+type shardMemory struct {
+	heads [maxShardPages]head
+	data  [maxShardPages][dataBytes]byte
+}
+
+// head describes a page's records. Record i has tags[i], and is the data from the end in marks[i] to that in marks[i+1],
+// whose other bits are its own. All zeros is an empty page.
+type head struct {
+	tags  [maxRecords]byte
+	count byte
+	marks [maxRecords + 1]uint16
+}
+
 // page holds the rows whose keys hash to it, oldest first. Each record is a byte for the length of its key, a byte for
-// the room that is free at its end, the key, the value and that room. All zeros is an empty page.
+// the room that is free at its end, the key, the value and that room.
 type page struct {
-	// Record i is data[marks[i].end:marks[i+1].end], and marks[i+1].tag is part of its key's hash,
-	// with spentBit. The first mark's tag is the number of records.
-	marks [maxRecords + 1]struct{ tag, end uint16 }
-	data  [dataBytes]byte
+	*head
+	data []byte // Go would check a pointer to an array by reading its first byte, which costs a miss
 }
 
 func recordBytes(key, value []byte) int { return recordHead + len(key) + len(value) + growthBytes }
 
-func (p *page) count() int { return int(p.marks[0].tag) }
+// start returns where a record begins, which is where the one before ends.
+//
+//go:norace
+func (p *head) start(i int) int { return int(p.marks[i] & endBits) }
 
-func (p *page) bytes(i int) []byte { return p.data[p.marks[i].end:p.marks[i+1].end] }
+// candidate returns the first record from an index on that has a hash's tag and check, or -1.
+//
+//go:norace
+func (p *head) candidate(h hash, from int) int {
+	for {
+		i := bytes.IndexByte(p.tags[from:], h.tag())
+		if i < 0 {
+			return -1
+		}
+		if from += i + 1; p.marks[from]&checkBits == h.check() {
+			return from - 1
+		}
+	}
+}
 
-func (p *page) record(i int) (key, value []byte) {
+func (p page) bytes(i int) []byte { return p.data[p.start(i):p.start(i+1)] }
+
+func (p page) record(i int) (key, value []byte) {
 	b := p.bytes(i)
 	keyEnd := recordHead + int(b[0])
 	return b[recordHead:keyEnd], b[keyEnd : len(b)-int(b[1])]
 }
 
 // find returns the index of a key's record, or -1.
-func (p *page) find(h hash, key []byte) int {
-	tag := h.tag()
-	for i, mark := range p.marks[1 : 1+p.count()] {
-		if mark.tag&^spentBit == tag {
-			if found, _ := p.record(i); string(found) == string(key) {
-				return i
-			}
+func (p page) find(h hash, key []byte) int {
+	for i := p.candidate(h, 0); i >= 0; i = p.candidate(h, i+1) {
+		if found, _ := p.record(i); string(found) == string(key) {
+			return i
 		}
 	}
 	return -1
 }
 
-func (p *page) isSpent(i int) bool { return p.marks[i+1].tag&spentBit != 0 }
-func (p *page) isDead(i int) bool  { return p.marks[i+1].tag == deadTag }
-func (p *page) kill(i int)         { p.marks[i+1].tag = deadTag }
+func (p *head) isSpent(i int) bool { return p.marks[i+1]&spentBit != 0 }
+func (p *head) isDead(i int) bool  { return p.tags[i] == deadTag }
+func (p *head) kill(i int)         { p.tags[i] = deadTag }
 
 // overwrite gives a record a value that is not spent, if that fits.
-func (p *page) overwrite(i int, value []byte) (fits bool) {
+func (p page) overwrite(i int, value []byte) (fits bool) {
 	b := p.bytes(i)
 	room := b[recordHead+int(b[0]):]
 	if free := len(room) - len(value); len(value) == 0 || free < 0 || free > math.MaxUint8 {
 		return false
 	}
 	b[1] = byte(len(room) - copy(room, value))
-	p.marks[i+1].tag &^= spentBit
+	p.marks[i+1] &^= spentBit
 	return true
 }
 
-func (p *page) hasRoom(bytes int) bool {
-	return p.count() < maxRecords && int(p.marks[p.count()].end)+bytes <= dataBytes
+func (p *head) hasRoom(bytes int) bool {
+	return p.count < maxRecords && p.start(int(p.count))+bytes <= dataBytes
 }
 
-// push adds a record, and returns its bytes for the caller to fill.
-func (p *page) push(tag uint16, size int) []byte {
-	n := p.count()
-	p.marks[n+1].tag, p.marks[n+1].end = tag, p.marks[n].end+uint16(size)
-	p.marks[0].tag++
+// push adds a record with the bits of a mark, and returns its bytes for the caller to fill.
+func (p page) push(tag byte, mark uint16, size int) []byte {
+	n := int(p.count)
+	p.tags[n], p.marks[n+1] = tag, mark&^endBits|uint16(p.start(n)+size)
+	p.count++
 	return p.bytes(n)
 }
 
-func (p *page) add(h hash, key, value []byte, spent bool) {
-	tag := h.tag()
+func (p page) add(h hash, key, value []byte, spent bool) {
+	mark := h.check()
 	if spent {
-		tag |= spentBit
+		mark |= spentBit
 	}
-	b := p.push(tag, recordBytes(key, value))
+	b := p.push(h.tag(), mark, recordBytes(key, value))
 	b[0], b[1] = byte(copy(b[recordHead:], key)), growthBytes
 	copy(b[recordHead+len(key):], value)
 }
 
 // compact takes out the dead records.
-func (p *page) compact() {
-	count, start := p.count(), uint16(0)
-	p.marks[0].tag = 0
-	for _, mark := range p.marks[1 : 1+count] {
-		if record := p.data[start:mark.end]; mark.tag != deadTag {
-			copy(p.push(mark.tag, len(record)), record)
+func (p page) compact() {
+	first := bytes.IndexByte(p.tags[:p.count], deadTag)
+	if first < 0 {
+		return
+	}
+	old := *p.head
+	p.count = byte(first)
+	clear(p.tags[first:])
+	for i := first; i < int(old.count); i++ {
+		if record := p.data[old.start(i):old.start(i+1)]; !old.isDead(i) {
+			copy(p.push(old.tags[i], old.marks[i+1], len(record)), record)
 		}
-		start = mark.end
 	}
 }
 
 // evict lets go of records that have at least this many bytes: the spent ones first, and then the oldest.
-func (p *page) evict(bytes int) {
+func (p page) evict(bytes int) {
 	for _, spent := range [...]bool{true, false} {
-		for i := 0; i < p.count() && bytes > 0; i++ {
+		for i := 0; i < int(p.count) && bytes > 0; i++ {
 			if !p.isDead(i) && p.isSpent(i) == spent {
 				bytes -= len(p.bytes(i))
 				p.kill(i)

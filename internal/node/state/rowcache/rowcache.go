@@ -20,7 +20,7 @@ type Cache struct {
 	seed    maphash.Seed
 	shards  []shard
 	memory  []byte
-	pages   []page // maxShardPages for each shard
+	pages   []shardMemory
 	isSpent func(key, value []byte) bool
 
 	// steps counts the halvings that Shrink has made, of one shard after another.
@@ -33,13 +33,15 @@ type shard struct {
 	pages  atomic.Int64 // in use
 	limit  int64        // of pages; 0 once the cache is closed
 	writes Ticket
-	_      [32]byte // one shard to a cache line
+	claim  byte     // is only ever written, which takes the line from other cores before the lock needs it
+	_      [31]byte // one shard to a cache line
 }
 
 // hash picks a shard with its top half, and a page and a tag with the rest.
 type hash uint64
 
-func (h hash) tag() uint16 { return max(uint16(h>>8)&^spentBit, deadTag+1) }
+func (h hash) tag() byte     { return max(byte(h>>16), deadTag+1) }
+func (h hash) check() uint16 { return uint16(h) & checkBits }
 
 // Ticket lets a reader fill in the row that it has missed, unless it may have changed since.
 type Ticket uint64
@@ -55,7 +57,7 @@ func New(size int64, isSpent func(key, value []byte) bool) (*Cache, error) {
 	}
 	// Not at Close, since touch takes no lock. Whoever uses a page keeps the shards alive.
 	runtime.AddCleanup(&c.shards[0], free, c.memory)
-	c.pages = unsafe.Slice((*page)(unsafe.Pointer(&c.memory[0])), count)
+	c.pages = unsafe.Slice((*shardMemory)(unsafe.Pointer(&c.memory[0])), len(c.shards))
 	for i := range c.shards {
 		c.shards[i].pages.Store(1)
 		c.shards[i].limit = maxShardPages
@@ -84,7 +86,7 @@ func (c *Cache) Shrink(size int64) {
 		s.mutex.Lock()
 		s.limit /= 2
 		if c.bytes -= s.limit * pageBytes; s.pages.Load() > s.limit {
-			c.page(number, 0).marks[0].tag = 0
+			c.pages[number].heads[0] = head{}
 			discard(c.memory[number*maxShardPages*pageBytes:][:maxShardPages*pageBytes])
 			s.pages.Store(1)
 		}
@@ -96,52 +98,22 @@ func (c *Cache) hashOf(key []byte) hash { return hash(maphash.Bytes(c.seed, key)
 
 func (c *Cache) shardOf(h hash) int { return int(uint64(h>>32) * uint64(len(c.shards)) >> 32) }
 
-// lock returns a key's shard, locked, and its page, which is nil once the cache is closed.
-func (c *Cache) lock(h hash) (*shard, *page) {
+// lock returns a key's shard, locked, and its page, which has no head once the cache is closed.
+func (c *Cache) lock(h hash) (*shard, page) {
 	s := &c.shards[c.shardOf(h)]
 	if s.mutex.Lock(); s.limit == 0 {
-		return s, nil
+		return s, page{}
 	}
 	return s, c.pageOf(s, h)
 }
 
-func (c *Cache) pageOf(s *shard, h hash) *page {
+func (c *Cache) pageOf(s *shard, h hash) page {
 	return c.page(c.shardOf(h), int(int64(h)&(s.pages.Load()-1)))
 }
 
-func (c *Cache) page(shard, number int) *page { return &c.pages[shard*maxShardPages+number] }
-
-// touchRows is how many rows touch takes.
-const touchRows = 32
-
-const lineBytes = 64
-
-// touch starts to bring the rows with some hashes from memory, so that the waits for them overlap. It
-// takes no lock, and ignores what it reads.
-//
-//go:norace
-func (c *Cache) touch(hashes []hash) {
-	var pages [touchRows]*page
-	for i, h := range hashes {
-		pages[i] = c.pageOf(&c.shards[c.shardOf(h)], h)
-	}
-	var sum uint16
-	for _, p := range pages[:len(hashes)] {
-		sum += p.marks[0].tag + p.marks[16].tag
-	}
-	var offsets [touchRows]int
-	for i, h := range hashes {
-		p, tag, j := pages[i], h.tag(), 0
-		for count := min(int(p.marks[0].tag), maxRecords); j < count && p.marks[j+1].tag&^spentBit != tag; {
-			j++
-		}
-		offsets[i] = min(int(p.marks[j].end), dataBytes-2*lineBytes) // where the row is, or would go
-	}
-	for i, p := range pages[:len(hashes)] {
-		sum += uint16(p.data[offsets[i]] + p.data[offsets[i]+lineBytes] + p.data[offsets[i]+2*lineBytes-1])
-	}
-	runtime.KeepAlive(sum)
-	runtime.KeepAlive(c)
+func (c *Cache) page(shard, number int) page {
+	memory := &c.pages[shard]
+	return page{&memory.heads[number], memory.data[number][:]}
 }
 
 // Get returns a copy of a row's value. If the cache lacks the row it returns nil; the caller then reads the
@@ -151,7 +123,7 @@ func (c *Cache) Get(key []byte) ([]byte, Ticket) { return c.get(nil, c.hashOf(ke
 func (c *Cache) get(buffer []byte, h hash, key []byte) ([]byte, Ticket) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
-	if p != nil {
+	if p.head != nil {
 		if i := p.find(h, key); i >= 0 {
 			_, value := p.record(i)
 			return append(buffer, value...), 0
@@ -171,9 +143,12 @@ func (c *Cache) Load(keys [][]byte, buffer *Buffer, found func(i int, value []by
 		for i, key := range some {
 			hashes[i] = c.hashOf(key)
 		}
-		c.touch(hashes[:len(some)])
+		present := c.touch(hashes[:len(some)], false)
 		for i, key := range some {
-			value, _ := c.get(buffer[:0], hashes[i], key)
+			var value []byte
+			if present>>i&1 == 1 { // It is always safe to miss a row.
+				value, _ = c.get(buffer[:0], hashes[i], key)
+			}
 			found(first+i, value)
 		}
 	}
@@ -189,7 +164,7 @@ func (c *Cache) Put(changes ...Change) {
 		for i := range some {
 			hashes[i] = c.hashOf(some[i].Key)
 		}
-		c.touch(hashes[:len(some)])
+		c.touch(hashes[:len(some)], true)
 		for i := range some {
 			c.put(hashes[i], some[i].Key, some[i].Value)
 		}
@@ -199,7 +174,7 @@ func (c *Cache) Put(changes ...Change) {
 func (c *Cache) put(h hash, key, value []byte) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
-	if s.writes++; p == nil {
+	if s.writes++; p.head == nil {
 		return
 	}
 	if i := p.find(h, key); i >= 0 {
@@ -216,7 +191,7 @@ func (c *Cache) Fill(key, value []byte, ticket Ticket) {
 	h := c.hashOf(key)
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
-	if p != nil && value != nil && s.writes == ticket && p.find(h, key) < 0 {
+	if p.head != nil && value != nil && s.writes == ticket && p.find(h, key) < 0 {
 		c.insert(s, h, key, value, c.isSpent(key, value))
 	}
 }
@@ -246,10 +221,10 @@ func (c *Cache) double(s *shard, number int) {
 	s.pages.Add(int64(half))
 	for i := range half {
 		low, high := c.page(number, i), c.page(number, half+i)
-		high.marks[0].tag = 0
-		for j := range low.count() {
-			if key, _ := low.record(j); !low.isDead(j) && c.pageOf(s, c.hashOf(key)) == high {
-				copy(high.push(low.marks[j+1].tag, len(low.bytes(j))), low.bytes(j))
+		*high.head = head{}
+		for j := range int(low.count) {
+			if key, _ := low.record(j); !low.isDead(j) && c.pageOf(s, c.hashOf(key)).head == high.head {
+				copy(high.push(low.tags[j], low.marks[j+1], len(low.bytes(j))), low.bytes(j))
 				low.kill(j)
 			}
 		}

@@ -21,8 +21,8 @@ func newCache(t testing.TB, size int64) *Cache {
 }
 
 func TestLayout(t *testing.T) {
-	if size := unsafe.Sizeof(page{}); size != pageBytes {
-		t.Fatalf("a page has %d bytes", size)
+	if size := unsafe.Sizeof(shardMemory{}); size != maxShardPages*pageBytes {
+		t.Fatalf("a shard has %d bytes", size)
 	}
 }
 
