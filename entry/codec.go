@@ -42,17 +42,25 @@ func AppendHashes(b []byte, hashes []merkle.Hash) []byte {
 // Reader reads what the Append functions wrote. After a failure every read returns a zero value, so
 // a parser checks once, with Finish. Results share memory with the input, which must never change.
 type Reader struct {
-	rest []byte
-	err  error
+	input []byte
+	at    int // a number moves on more cheaply than a slice does
+	err   error
+	own   bool
 }
 
 // NewReader returns a Reader of b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{input: b} }
+
+// NewOwnReader is NewReader for bytes that this program has checked and then written itself. It does not check their names again.
+func NewOwnReader(b []byte) Reader { return Reader{input: b, own: true} }
+
+// IsOwn tells whether NewOwnReader has made the Reader.
+func (r *Reader) IsOwn() bool { return r.own }
 
 // Failf records a failure, unless there has been one already.
 func (r *Reader) Failf(format string, args ...any) {
 	if r.err == nil {
-		r.rest, r.err = nil, fmt.Errorf(format, args...)
+		r.input, r.at, r.err = nil, 0, fmt.Errorf(format, args...)
 	}
 }
 
@@ -60,12 +68,12 @@ func (r *Reader) Failf(format string, args ...any) {
 func (r *Reader) Err() error { return r.err }
 
 // Len returns the number of bytes left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.input) - r.at }
 
 // Finish returns the first failure, counting bytes left over as one. what names the thing parsed.
 func (r *Reader) Finish(what string) error {
-	if len(r.rest) > 0 {
-		r.Failf("%d bytes are left over", len(r.rest))
+	if r.Len() > 0 {
+		r.Failf("%d bytes are left over", r.Len())
 	}
 	if r.err != nil {
 		return fmt.Errorf("malformed %s: %w", what, r.err)
@@ -75,23 +83,24 @@ func (r *Reader) Finish(what string) error {
 
 // Take returns the next n bytes, or nil if there are fewer.
 func (r *Reader) Take(n int) []byte {
-	if n > len(r.rest) {
+	if n > r.Len() {
 		r.Failf("it ends early")
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += n
+	return r.input[r.at-n : r.at : r.at]
 }
 
 // Rest returns all that is left.
-func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+func (r *Reader) Rest() []byte { return r.Take(r.Len()) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if b := r.Take(1); b != nil {
-		return b[0]
+	if at := r.at; at < len(r.input) {
+		r.at++
+		return r.input[at]
 	}
+	r.Failf("it ends early")
 	return 0
 }
 
@@ -100,16 +109,17 @@ func (r *Reader) Bool() bool { return r.Below(2) == 1 }
 
 // Uint reads a varint in its shortest form.
 func (r *Reader) Uint() uint64 {
-	if b := r.rest; len(b) > 0 && b[0] < 0x80 {
-		r.rest = b[1:]
-		return uint64(b[0])
+	b, at := r.input, r.at
+	if at < len(b) && b[at] < 0x80 {
+		r.at++
+		return uint64(b[at])
 	}
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+	n, size := binary.Uvarint(b[at:])
+	if size <= 0 || size > 1 && b[at+size-1] == 0 {
 		r.Failf("a number is cut short, too large or padded")
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return n
 }
 
@@ -127,7 +137,7 @@ func (r *Reader) Below(limit uint64) uint64 {
 // short input cannot make its reader allocate much.
 func (r *Reader) Count(limit int) int {
 	n := int(r.Below(uint64(limit) + 1))
-	if n > len(r.rest) {
+	if n > r.Len() {
 		r.Failf("it ends early")
 		return 0
 	}
@@ -139,10 +149,10 @@ func (r *Reader) Time() Time { return Time(r.Below(math.MaxInt64)) }
 
 // Bytes reads at most limit bytes after their length.
 func (r *Reader) Bytes(limit int) []byte {
-	if b := r.rest; len(b) > 0 && int(b[0]) <= min(limit, len(b)-1, 0x7f) { // most fields, with no further call
-		end := 1 + int(b[0])
-		r.rest = b[end:]
-		return b[1:end:end]
+	if b, at := r.input, r.at; at < len(b) && int(b[at]) <= min(limit, len(b)-at-1, 0x7f) { // most fields, with no further call
+		end := at + 1 + int(b[at])
+		r.at = end
+		return b[at+1 : end : end]
 	}
 	return r.Take(r.Count(limit))
 }
@@ -156,7 +166,9 @@ func (r *Reader) Text(limit int) string {
 // Name reads the name of a member, auditor or node.
 func (r *Reader) Name() string {
 	name := r.Text(MaxNameLength)
-	if err := CheckName(name); err != nil {
+	if r.own {
+		return name
+	} else if err := CheckName(name); err != nil {
 		r.Failf("%w", err)
 	}
 	return name

@@ -31,6 +31,9 @@ func checkNumber(number string) error {
 	if number == "" || len(number) > MaxNumberLength {
 		return fmt.Errorf("a number has 1 to %d characters, not %d", MaxNumberLength, len(number))
 	}
+	if allWithin(number, '!', 'a'-1) { // as nearly all are
+		return nil
+	}
 	for i := range len(number) {
 		switch c := number[i]; {
 		case c < ' ' || c > '~':
@@ -65,7 +68,8 @@ func NormalizeID(id string) (string, error) {
 }
 
 func checkID(id string) error {
-	issuer, number, _ := strings.Cut(id, "/")
+	issuer := Issuer(id)
+	number := id[min(len(issuer)+1, len(id)):]
 	if err := entry.CheckName(issuer); err != nil || isSealedNumber(number) {
 		return err
 	}
@@ -74,8 +78,10 @@ func checkID(id string) error {
 
 // Issuer returns the member in the id of a bill or credit: its carrier or its issuing bank.
 func Issuer(id string) string {
-	issuer, _, _ := strings.Cut(id, "/")
-	return issuer
+	if end := strings.IndexByte(id, '/'); end >= 0 { // This takes half as long as strings.Cut.
+		return id[:end]
+	}
+	return id
 }
 
 // CheckRecordKey accepts 1 to entry.MaxDocumentLength bytes of UTF-8 with no ASCII control character.

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,11 +26,27 @@ func ParseParty(text string) (Party, error) {
 }
 
 func checkCustomer(customer string) error {
-	if len(customer) > MaxCustomerLength || strings.ContainsFunc(customer, func(r rune) bool { return r <= ' ' || r > '~' }) {
+	if len(customer) > MaxCustomerLength || !allWithin(customer, '!', '~') {
 		return fmt.Errorf("%.80q is not a customer reference: use up to %d printable ASCII characters, with no space", customer, MaxCustomerLength)
 	}
 	return nil
 }
+
+// allWithin tells whether each byte of a text lies between two ASCII characters. It tests eight at a time.
+func allWithin(text string, low, high byte) bool {
+	const ones = 0x0101010101010101
+	if len(text) < 8 {
+		return !strings.ContainsFunc(text, func(r rune) bool { return r < rune(low) || r > rune(high) })
+	}
+	outside := func(word uint64) uint64 { return word | (word - ones*uint64(low)) | (word + ones*uint64(0x7f-high)) }
+	found := outside(wordAt(text, len(text)-8))
+	for at := 0; at < len(text)-8; at += 8 {
+		found |= outside(wordAt(text, at))
+	}
+	return found&(ones*0x80) == 0
+}
+
+func wordAt(text string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(text[at : at+8])) }
 
 // IsZero reports whether the party is nobody.
 func (p Party) IsZero() bool { return p.Member == "" }
@@ -64,15 +81,16 @@ func readParty(r *entry.Reader) (p Party) {
 	if p.Member = readMember(r); p.IsZero() {
 		return p
 	}
-	p.Customer = r.Text(MaxCustomerLength)
-	failOn(r, checkCustomer(p.Customer))
+	if p.Customer = r.Text(MaxCustomerLength); !r.IsOwn() {
+		failOn(r, checkCustomer(p.Customer))
+	}
 	return p
 }
 
 // readMember reads a member's name, or "" for nobody.
 func readMember(r *entry.Reader) string {
 	name := r.Text(entry.MaxNameLength)
-	if name != "" {
+	if name != "" && !r.IsOwn() {
 		failOn(r, entry.CheckName(name))
 	}
 	return name

@@ -64,9 +64,9 @@ func NewFollowed(kind Kind, id string) *Followed {
 func FollowFromRow(kind Kind, id string, row []byte) (*Followed, error) {
 	f := NewFollowed(kind, id)
 	if kind == KindBill {
-		return f, f.bill.decode(id, row)
+		return f, f.bill.decode(id, entry.NewReader(row))
 	}
-	err := f.credit.decode(id, row)
+	err := f.credit.decode(id, entry.NewReader(row))
 	f.credit.OpenDrawings = 0 // Versions of the rules count them differently, and a saved write has passed that check.
 	return f, err
 }

@@ -148,7 +148,7 @@ func (s *step) checkPaymentsCarryOver(paidUnder PaidUnder) error {
 func (s *step) loadCredit(id string) Credit {
 	c, key := Credit{ID: id}, s.key(KindCredit, id)
 	if value := s.rows.Get(key); value != nil {
-		mustDecode(key, c.decode(id, value))
+		mustDecode(key, c.decode(id, entry.NewOwnReader(value)))
 	}
 	return c
 }
