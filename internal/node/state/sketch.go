@@ -36,21 +36,41 @@ func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, c rules.Context, ros
 
 // sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
 // of an earlier one in the workspace, and whose sketch would hardly ever hold.
+//
+// Writes of one op go together, since the processor then guesses more branches of their rules right.
 func (w *workspace) sketchAll() {
 	if w.roster == nil {
 		return
 	}
+	var latest [entry.FirstGovernanceOp]int32 // for each op: a place in w.queued, plus one
+	w.queued = w.queued[:0]
 	for i := range w.signed {
 		s := &w.signed[i]
 		filer := w.filers.has(s.member)
 		for j := range s.writes {
-			write := &s.writes[j]
-			if w.own = w.rowsOf(write); write.Op < entry.FirstGovernanceOp && w.own.areLoaded() {
-				w.own.filer = filer
-				w.sketchAhead(s, write)
+			if write := &s.writes[j]; write.Op < entry.FirstGovernanceOp && write.rows > 0 {
+				w.queued = append(w.queued, queuedWrite{int32(i), int32(j), latest[write.Op], filer})
+				latest[write.Op] = int32(len(w.queued))
 			}
 		}
 	}
+	for _, place := range &latest {
+		for ; place > 0; place = w.queued[place-1].earlier {
+			q := &w.queued[place-1]
+			s := &w.signed[q.signed]
+			if w.own = w.rowsOf(&s.writes[q.write]); w.own.areLoaded() {
+				w.own.filer = q.filer
+				w.sketchAhead(s, &s.writes[q.write])
+			}
+		}
+	}
+}
+
+// queuedWrite is a write that waits for its sketch.
+type queuedWrite struct {
+	signed, write int32 // indexes
+	earlier       int32 // the place, plus one, of the one before it with the same op
+	filer         bool
 }
 
 // sketchAhead gives up at a panic. The rows were not all fetched at one moment, so together they may break an invariant
