@@ -96,8 +96,7 @@ func isSpent(key, value []byte) bool {
 	case rules.ReferencePrefix, rules.HistoryPrefix, rules.BystandersPrefix, rules.GuardPrefix:
 		return true
 	case rules.BillPrefix, rules.CreditPrefix, rules.DrawingPrefix: // nobody holds it, and it waits for nobody
-		var scratch [8]trade.Listing
-		return len(trade.AppendListings(scratch[:0], key, value)) == 0
+		return !trade.IsListed(key, value)
 	}
 	return false
 }

@@ -139,7 +139,7 @@ func (s *diskStore) write(rows iter.Seq[rowChange], at *progress) error {
 // add puts a row's change in the batch, with what that does to the lists.
 func (s *diskStore) add(row *rowChange) cacheNews {
 	s.postings = s.postings[:0]
-	lists := s.index.change(row.key, row.previous, row.value, func(list []byte, joins bool) {
+	s.index.change(row.key, row.previous, row.value, func(list []byte, joins bool) {
 		s.postings = append(s.postings, s.batch.Posting(list, joins))
 	})
 	if row.value == nil {
@@ -147,7 +147,7 @@ func (s *diskStore) add(row *rowChange) cacheNews {
 	} else {
 		s.batch.Set(row.key, row.value, s.postings...)
 	}
-	if lists > 0 || !isSpent(row.key, row.value) {
+	if !isSpent(row.key, row.value) {
 		return cacheKeeps
 	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
 		return cacheForgets
