@@ -29,6 +29,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(err, f.lock.Close())
 	}
 	s.active = (&memtable{at: s.current.at}).successor(nil)
+	s.flushed.Store(s.current.at.Size)
 	s.scheduleFlush()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if !s.tuning.byHand && !s.ReadOnly {

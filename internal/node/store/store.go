@@ -17,6 +17,7 @@ type Store struct {
 	*folder
 	remover    remover
 	reads      atomic.Uint64
+	flushed    atomic.Uint64             // the current version's size, for callers that must not wait for the mutex
 	wentToDisk atomic.Pointer[time.Time] // when a look-up last did
 
 	ctx        context.Context // ends when the store fails or closes
@@ -72,14 +73,7 @@ func (s *Store) Progress() Progress {
 }
 
 // Flushed returns the size that Open would find after a crash, or 0 once the store is closed.
-func (s *Store) Flushed() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.current == nil {
-		return 0
-	}
-	return s.current.at.Size
-}
+func (s *Store) Flushed() uint64 { return s.flushed.Load() }
 
 // hold returns the current version, which must be released.
 func (s *Store) hold() (*version, error) {
@@ -166,6 +160,7 @@ func (s *Store) commit(e edit) error {
 	s.mutex.Lock()
 	if s.current = v; e.flushed != nil {
 		s.frozen = nil
+		s.flushed.Store(at.Size)
 	}
 	s.mutex.Unlock()
 	s.changed.Broadcast()
@@ -187,6 +182,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	current, pins := s.current, s.pins
 	s.current, s.pins, s.failure = nil, nil, ErrClosed
+	s.flushed.Store(0)
 	s.mutex.Unlock()
 	current.release()
 	for _, v := range pins {
