@@ -166,9 +166,9 @@ type layer struct {
 	starts, listed []uint32
 }
 
-// layer sorts the batch, for a log in which it begins at an offset. Index rows need no sorting, since a list has them in
-// the order of their rows.
-func (b *Batch) layer(first uint32) layer {
+// appendSorted adds the batch's changes to a log that has room for them, in the order of their layer. So a flush or a scan reads
+// each layer from one end to the other. Index rows need no sorting, since a list has them in the order of their rows.
+func (b *Batch) appendSorted(log changeLog) (changeLog, layer) {
 	slices.Reverse(b.items)
 	b.scratch = slices.Grow(b.scratch[:0], len(b.items))
 	b.log.sort(b.items, b.scratch[:len(b.items)], 0)
@@ -179,11 +179,18 @@ func (b *Batch) layer(first uint32) layer {
 	}
 	y.listed = make([]uint32, total)
 	for i, item := range b.items {
-		y.sorted[i] = first + item.offset
-		for postings := b.log.postings(item.offset); len(postings) > 0; postings = postings[postingBytes:] {
-			end := &y.starts[firstPosting(postings).list()+1]
-			y.listed[*end], *end = first+item.offset, *end+1
+		y.sorted[i] = item.offset
+	}
+	for some := range slices.Chunk(y.sorted, touchedChanges) {
+		b.log.touch(some)
+		for i, offset := range some {
+			keyEnd, value, end, _ := b.log.parts(offset)
+			some[i], log = uint32(len(log)), append(log, b.log[offset:end]...)
+			for postings := b.log[keyEnd:value]; len(postings) > 0; postings = postings[postingBytes:] {
+				next := &y.starts[firstPosting(postings).list()+1]
+				y.listed[*next], *next = some[i], *next+1
+			}
 		}
 	}
-	return y
+	return log, y
 }

@@ -73,26 +73,25 @@ var errIndexRow = errors.New("a batch sets an index row, which only a posting ma
 // with returns the changes and a batch after them, and leaves in pending what index must then add. Every look-up waits
 // for that step, so all the rest is done here.
 func (m *memtable) with(b *Batch, c *Config) (changes, error) {
-	added, first := m.changes, uint32(len(m.log))
+	added := m.changes
 	if m.pending = m.pending[:0]; len(b.items) == 0 {
 		return added, nil
 	}
-	for _, item := range b.items {
-		key := b.log.key(item.offset)
+	if len(m.log)+len(b.log) > cap(m.log) {
+		added.log = appendInPieces(make(changeLog, 0, len(m.log)+max(len(b.log), len(m.log)/2)), m.log)
+	}
+	log, y := b.appendSorted(added.log)
+	for _, offset := range slices.Backward(y.sorted) { // the newest of a key last
+		key := log.key(offset)
 		if c.isIndex(key) {
 			return added, errIndexRow
 		}
-		m.pending = append(m.pending, uint64(memtableHash(key))<<32|uint64(first+item.offset+1))
+		m.pending = append(m.pending, uint64(memtableHash(key))<<32|uint64(offset+1))
 	}
 	if needed := 2 * (m.used + len(m.pending)); needed > len(m.slots) {
 		m.wider = m.rehashed(1 << bits.Len(uint(needed-1)))
 	}
-	added.layers = append(added.layers, b.layer(first))
-	if len(m.log)+len(b.log) > cap(m.log) {
-		added.log = appendInPieces(make(changeLog, 0, len(m.log)+max(len(b.log), len(m.log)/2)), m.log)
-	}
-	added.log = appendInPieces(added.log, b.log)
-	return added, nil
+	return changes{log, append(added.layers, y)}, nil
 }
 
 // appendInPieces is append to a log that has room. Go cannot interrupt one copy, nor the clearing that append and slices.Grow
