@@ -46,8 +46,6 @@ func (s *Sum64) AddBytes(lanes *[Size64]byte) {
 // rowsAtOnce go through each step together. The processor then works on several, and a lane is stored once for all.
 const rowsAtOnce = 8
 
-const chunkBlocks = guts.ChunkSize / guts.BlockSize
-
 // expansions is the lanes of some rows.
 type expansions [rowsAtOnce][Size64]byte
 
@@ -63,16 +61,19 @@ func (s *Sum64) addAll(e *expansions) {
 type Hasher64 struct {
 	expanded       expansions
 	added, removed tally
-	row            [guts.ChunkSize + guts.BlockSize]byte
 	hash           *blake3.Hasher // for long rows
 }
 
 // tally is a sum, and the rows that are still to go into it. Each is at most one chunk of BLAKE3, as nearly all rows are.
 type tally struct {
 	sum     Sum64
-	rows    [rowsAtOnce][chunkBlocks + 1][16]uint32 // the odd length spreads them over the cache's sets
+	rows    [rowsAtOnce][guts.ChunkSize + guts.BlockSize]byte // each is followed by zeros, to the end of its block
 	lengths [rowsAtOnce]int
 	waiting int
+}
+
+func (t *tally) block(row, number int) [16]uint32 {
+	return guts.PadBlock(t.rows[row][number*guts.BlockSize:][:guts.BlockSize])
 }
 
 var hashers64 = sync.Pool{New: func() any { return &Hasher64{hash: blake3.New(Size64, nil)} }}
@@ -87,7 +88,8 @@ func (h *Hasher64) Add(key, value []byte) { h.count(&h.added, key, value) }
 func (h *Hasher64) Remove(key, value []byte) { h.count(&h.removed, key, value) }
 
 func (h *Hasher64) count(t *tally, key, value []byte) {
-	row := append(binary.AppendUvarint(h.row[:0], uint64(len(key))), key...)
+	room := &t.rows[t.waiting]
+	row := append(binary.AppendUvarint(room[:0], uint64(len(key))), key...)
 	if len(row)+len(value) > guts.ChunkSize {
 		h.hash.Reset()
 		_, _ = h.hash.Write(row) // It never fails.
@@ -97,10 +99,7 @@ func (h *Hasher64) count(t *tally, key, value []byte) {
 		return
 	}
 	length := len(append(row, value...))
-	*(*[guts.BlockSize]byte)(h.row[length:]) = [guts.BlockSize]byte{}
-	for i := 0; i*guts.BlockSize < length; i++ {
-		t.rows[t.waiting][i] = guts.PadBlock(h.row[i*guts.BlockSize:][:guts.BlockSize])
-	}
+	*(*[guts.BlockSize]byte)(room[length:]) = [guts.BlockSize]byte{}
 	t.lengths[t.waiting] = length
 	if t.waiting++; t.waiting == rowsAtOnce {
 		h.expand(t)
@@ -120,15 +119,15 @@ func (h *Hasher64) expand(t *tally) [][Size64]byte {
 		more = false
 		for i, length := range lengths {
 			if length > (block+1)*guts.BlockSize {
-				before := [8]uint32(chained[i][:])
-				guts.Compress(&chained[i], &before, &t.rows[i][block], 0, guts.BlockSize, flags)
+				before, words := [8]uint32(chained[i][:]), t.block(i, block)
+				guts.Compress(&chained[i], &before, &words, 0, guts.BlockSize, flags)
 				more = true
 			}
 		}
 	}
 	for i, length := range lengths {
 		last := (length - 1) / guts.BlockSize
-		root := guts.Node{CV: [8]uint32(chained[i][:]), Block: t.rows[i][last], BlockLen: uint32(length - last*guts.BlockSize), Flags: guts.FlagChunkEnd | guts.FlagRoot}
+		root := guts.Node{CV: [8]uint32(chained[i][:]), Block: t.block(i, last), BlockLen: uint32(length - last*guts.BlockSize), Flags: guts.FlagChunkEnd | guts.FlagRoot}
 		if last == 0 {
 			root.Flags |= guts.FlagChunkStart
 		}
