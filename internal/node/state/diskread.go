@@ -52,11 +52,14 @@ func (s *diskStore) get(key []byte) ([]byte, error) {
 	if value != nil {
 		return value, nil
 	}
+	behind := s.writing.Load() // The store may lack a change that came before the ticket.
 	value, err := s.rows.Get(key)
 	if err != nil {
 		return nil, s.fail(err)
 	}
-	s.cache.Fill(key, value, ticket)
+	if !behind {
+		s.cache.Fill(key, value, ticket)
+	}
 	return value, nil
 }
 
