@@ -8,26 +8,36 @@ import (
 	"slices"
 )
 
-// Keys have long parts in common, which a radix sort passes once, and a comparison every time. This one carries eight
+// Keys have long parts in common, which a radix sort passes once, and a comparison every time. This one carries 16
 // bytes of each key along, so that it seldom has to fetch the key itself.
 
 // sortItem is a change while its batch is sorted.
 type sortItem struct {
 	word   uint64 // of the key, at the depth that the sort has reached
+	next   uint64 // the word after that, if the depth is a multiple of 16
 	offset uint32
 	length uint32 // of the key
+}
+
+// carry takes the first two words of what is left of the key.
+func (item *sortItem) carry(rest []byte) {
+	item.word, item.next = firstWord(rest), firstWord(rest[min(8, len(rest)):])
 }
 
 // fewItems are sorted by insertion.
 const fewItems = 24
 
-// sort orders changes whose keys share their first depth bytes, and keeps the order of those to one key.
+// sort orders changes whose keys share their first depth bytes, and keeps the order of those to one key. At depth 0 they
+// must carry the start of their keys.
 func (l changeLog) sort(items, scratch []sortItem, depth int) {
 	longest := uint32(0)
 	for i := range items {
 		item := &items[i]
-		key := l[item.offset+changeHead:][:item.length]
-		item.word, longest = firstWord(key[min(depth, len(key)):]), max(longest, item.length)
+		if longest = max(longest, item.length); depth%16 == 8 {
+			item.word = item.next
+		} else if depth > 0 {
+			item.carry(l[item.offset+changeHead:][min(uint32(depth), item.length):item.length])
+		}
 	}
 	if int(longest) <= depth { // The keys differ at most in how many zeros end them.
 		slices.SortStableFunc(items, func(a, b sortItem) int { return int(a.length) - int(b.length) })
