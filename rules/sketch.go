@@ -20,6 +20,9 @@ type Sketch struct {
 	first, last entry.Time
 }
 
+// TurnsOnTime tells whether the rules have asked about the date. If not, the sketch holds at any.
+func (s *Sketch) TurnsOnTime() bool { return s.first != math.MinInt64 || s.last != math.MaxInt64 }
+
 // HoldsAt tells whether the rules would have made the same sketch at a date, which may be in doubt.
 func (s *Sketch) HoldsAt(now entry.Time, d Doubt) bool {
 	usedDate := s.first == s.last
@@ -110,14 +113,21 @@ func (s *Sketcher) Begin(now entry.Time, doubt Doubt) {
 }
 
 // End finishes the sketch with the rules' answer. If the clocks disagree on a deadline, only an answer that holds for ever stands.
-func (s *Sketcher) End(err error) Sketch {
+func (s *Sketcher) End(err error) (sketch Sketch) {
+	s.EndIn(&sketch, err)
+	return sketch
+}
+
+// EndIn is End for a sketch that has its place. To copy one that was just written takes as long as a simple rule.
+func (s *Sketcher) EndIn(sketch *Sketch, err error) {
 	if denial, denied := err.(*Denial); s.undecided != nil && (err == nil || denied && !denial.Final) { //nolint:errorlint // the rules wrap nothing
 		err = s.undecided
 	}
 	if err != nil {
 		s.changes, s.objection = s.changes[:s.start], nil
 	}
-	return Sketch{Err: err, Changes: s.changes[s.start:], Concerned: s.concerned, Objection: s.objection, first: s.first, last: s.last}
+	sketch.Err, sketch.Changes, sketch.Concerned, sketch.Objection = err, s.changes[s.start:], s.concerned, s.objection
+	sketch.first, sketch.last = s.first, s.last
 }
 
 // Object notes that a write is unsafe, though a released version of the rules must go on allowing it.

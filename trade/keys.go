@@ -66,14 +66,18 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 		return
 	}
 	visit(appendKey(scratch[:0], op.kind, w.Document))
-	if op.fields&(hasDrawing|hasBills) == 0 && (w.Ref == "" || op.kind == KindRecord) {
+	if op.fields&(hasDrawing|hasBills) != 0 || w.Ref != "" && op.kind != KindRecord {
+		keysInPayload(scratch, w, visit)
+	}
+}
+
+// keysInPayload is apart from Keys, since most writes would only clear its event.
+func keysInPayload(scratch []byte, w entry.Write, visit func(key []byte)) {
+	var e Event
+	if e.parse(&w) != nil {
 		return
 	}
-	e, err := ParseEvent(w)
-	if err != nil {
-		return
-	}
-	if op.fields&hasDrawing != 0 {
+	if ops[w.Op].fields&hasDrawing != 0 {
 		visit(appendDrawingKey(scratch[:0], e.Document, e.Drawing))
 	}
 	for _, bill := range e.Bills {

@@ -110,7 +110,8 @@ func (d *Derivation) apply(c rules.Context, w entry.Write) {
 		return
 	}
 	d.sketcher.Reset()
-	if sketch := sketchWrite(&d.sketcher, d, c, d.roster, &w); sketch.Err == nil {
+	var sketch rules.Sketch
+	if sketchWrite(&sketch, &d.sketcher, d, &c, d.roster, &w); sketch.Err == nil {
 		for _, change := range sketch.Changes {
 			d.Put(change.FillKey(nil, c.Position), change.FillValue(nil, c.Position))
 		}

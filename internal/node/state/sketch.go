@@ -17,21 +17,24 @@ import (
 
 // sketchWrite runs the rule of a write's reference, and the rules of trade. Those of governance only ever run in order.
 // The position plays no part.
-func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, c rules.Context, roster *governance.Roster, w *entry.Write) rules.Sketch {
-	member := c.Member
+func sketchWrite(into *rules.Sketch, sketcher *rules.Sketcher, rows rules.Rows, c *rules.Context, roster *governance.Roster, w *entry.Write) {
 	sketcher.Begin(c.Time, c.Doubt)
+	sketcher.EndIn(into, judge(sketcher, rows, c.Member, c.Key, roster, w))
+}
+
+func judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32, roster *governance.Roster, w *entry.Write) error {
 	sketcher.Concern(roster.SetOf(member))
 	if w.Ref != "" {
 		key := rules.AppendReferenceKey(sketcher.Room(2+len(member)+len(w.Ref)), member, w.Ref)
 		if row := rows.Get(key); row != nil {
-			return sketcher.End(earlierAt(row))
+			return earlierAt(row)
 		}
 		sketcher.Put(key, 0).AppendPosition()
 	}
 	if w.Op >= entry.FirstGovernanceOp {
-		return sketcher.End(nil)
+		return nil
 	}
-	return sketcher.End(trade.Judge(sketcher, rows, member, c.Key, roster, w))
+	return trade.Judge(sketcher, rows, member, key, roster, w)
 }
 
 // sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
@@ -43,7 +46,7 @@ func (w *workspace) sketchAll() {
 		return
 	}
 	var latest [entry.FirstGovernanceOp]int32 // for each op: a place in w.queued, plus one
-	w.queued = w.queued[:0]
+	w.queued, w.own.all = w.queued[:0], &w.rows
 	for i := range w.signed {
 		s := &w.signed[i]
 		filer := w.filers.has(s.member)
@@ -58,8 +61,7 @@ func (w *workspace) sketchAll() {
 		for ; place > 0; place = w.queued[place-1].earlier {
 			q := &w.queued[place-1]
 			s := &w.signed[q.signed]
-			if w.own = w.rowsOf(&s.writes[q.write]); w.own.areLoaded() {
-				w.own.filer = q.filer
+			if w.own.rows, w.own.filer, w.own.last = w.rowsOf(&s.writes[q.write]), q.filer, 0; w.own.areLoaded() {
 				w.sketchAhead(s, &s.writes[q.write])
 			}
 		}
@@ -81,7 +83,7 @@ func (w *workspace) sketchAhead(s *signed, write *write) {
 			_ = recover()
 		}
 	}()
-	write.sketch = sketchWrite(&w.sketcher, &w.own, s.contextAt(w.roster.Ledger, 0, s.date), w.roster, &write.Write)
+	sketchWrite(&write.sketch, &w.sketcher, &w.own, &rules.Context{Time: s.date, Member: s.member, Key: s.key}, w.roster, &write.Write)
 	write.sketched = true
 }
 
@@ -106,8 +108,8 @@ type ownRows struct {
 
 var errNotFetched = errors.New("a rule asks for a row that was not fetched for its write")
 
-func (w *workspace) rowsOf(write *write) ownRows {
-	return ownRows{all: &w.rows, rows: w.rows.rows[write.firstRow:][:write.rows]}
+func (w *workspace) rowsOf(write *write) []fetchedRow {
+	return w.rows.rows[write.firstRow:][:write.rows]
 }
 
 func (o *ownRows) areLoaded() bool {
@@ -137,12 +139,12 @@ func (o *ownRows) Get(key []byte) []byte { return o.all.valueOf(o.find(key)) }
 // sketchHolds tells whether a write has a sketch, and the rules would make the same one at the tip.
 func (m *Machine) sketchHolds(s *signed, w *write, now entry.Time) bool {
 	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || s.space.filers != m.txn.filers ||
-		!w.sketch.HoldsAt(now, m.doubt(s, now)) {
+		w.sketch.TurnsOnTime() && !w.sketch.HoldsAt(now, m.doubt(s, now)) {
 		return false
 	}
 	own := s.space.rowsOf(w)
-	for i := range own.rows {
-		if !own.all.isCurrent(&own.rows[i]) {
+	for i := range own {
+		if !s.space.rows.isCurrent(&own[i]) {
 			return false
 		}
 	}
@@ -151,18 +153,21 @@ func (m *Machine) sketchHolds(s *signed, w *write, now entry.Time) bool {
 
 // placeSketch adds the changes of a sketch that holds to the log, for the next position. It returns how many bytes they take there.
 func (m *Machine) placeSketch(s *signed, w *write) (total int64) {
-	own, position := s.space.rowsOf(w), m.tip.size
+	own, position := ownRows{all: &s.space.rows, rows: s.space.rowsOf(w)}, m.tip.size
 	for i := range w.sketch.Changes {
-		c, row := &w.sketch.Changes[i], &fetchedRow{}
+		c := &w.sketch.Changes[i]
+		var previous []byte
+		var hash uint64
+		var older address
 		if !c.New {
-			row = own.find(c.Key)
+			row := own.find(c.Key)
+			previous, hash, older = own.all.valueOf(row), row.hash, row.version
 		}
-		previous := own.all.valueOf(row)
 		v := c.FillKey(m.log.begin(c.MaxSize()+len(previous)), position)
 		if c.New {
-			row.hash = m.log.hash(v[versionHead:])
+			hash = m.log.hash(v[versionHead:])
 		}
-		total += m.log.finish(c.FillValue(v, position), len(v)-versionHead, row.hash, previous, row.version)
+		total += m.log.finish(c.FillValue(v, position), len(v)-versionHead, hash, previous, older)
 	}
 	return total
 }

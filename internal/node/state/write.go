@@ -152,7 +152,8 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 	t := &m.txn
 	m.judgedInOrder++
 	m.sketcher.Reset()
-	sketch := sketchWrite(&m.sketcher, t, c, m.tip.roster, &w.Write)
+	var sketch rules.Sketch
+	sketchWrite(&sketch, &m.sketcher, t, &c, m.tip.roster, &w.Write)
 	m.concerned, m.objection = sketch.Concerned, sketch.Objection
 	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, sketch.Err

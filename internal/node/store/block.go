@@ -46,12 +46,16 @@ type row struct {
 
 const largestItemHead = 2 + 2 + 4
 
-func appendItem(list []byte, r row, shared int) []byte {
+func appendItem(list []byte, r *row, shared int) []byte {
 	size := uint64(len(r.value)) << 1
 	if r.deleted {
 		size |= 1
 	}
-	list = binary.AppendUvarint(binary.AppendUvarint(list, uint64(shared)), uint64(len(r.key)-shared))
+	if rest := uint64(len(r.key) - shared); uint64(shared)|rest < 0x80 {
+		list = append(list, byte(shared), byte(rest))
+	} else {
+		list = binary.AppendUvarint(binary.AppendUvarint(list, uint64(shared)), rest)
+	}
 	return append(append(binary.AppendUvarint(list, size), r.key[shared:]...), r.value...)
 }
 

@@ -64,7 +64,8 @@ func (c *cursor) nextChange() {
 	keyEnd, value, end, deleted := c.log.parts(c.offset)
 	key := c.log[c.offset+changeHead : keyEnd]
 	if c.name == "" {
-		c.shared, c.row = commonPrefix(key, c.row.key), row{key, c.log[value:end], deleted}
+		c.shared = commonPrefix(key, c.row.key)
+		c.row.key, c.row.value, c.row.deleted = key, c.log[value:end], deleted
 		return
 	}
 	if c.row.key == nil {

@@ -26,7 +26,7 @@ func (w *separatorWriter) add(separator []byte, page, pages int) {
 	if page != w.blocks || pages != 1 {
 		where = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(page)), uint32(pages))
 	}
-	w.lists = appendItem(w.lists, row{key: separator, value: where}, commonPrefix(separator, w.last))
+	w.lists = appendItem(w.lists, &row{key: separator, value: where}, commonPrefix(separator, w.last))
 	w.last, w.blocks = append(w.last[:0], separator...), w.blocks+1
 }
 

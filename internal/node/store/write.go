@@ -141,11 +141,13 @@ func (s *Store) writeChanges(w *writer, c changes, older []*run) {
 		return w.err == nil
 	}
 	var rows walker
+	var newest row
 	var pastIndex []row // their postings must be known first
 	rows.addChanges(c)
 	s.lists.begin(c)
 	for rows.start(); rows.more() && w.err == nil; {
-		newest, count := rows.first().row, 0
+		first, count := &rows.first().row, 0
+		newest.key, newest.value, newest.deleted = first.key, first.value, first.deleted
 		for ; count == 0 || rows.isHidden(); count++ {
 			s.lists.note(rows.winner.cursor, c.log.postings(rows.first().offset))
 			rows.advance()

@@ -74,11 +74,11 @@ func (w *writer) add(r *row) {
 	}
 	shared := commonPrefix(r.key, w.info.last)
 	if w.block >= 0 && len(w.buffer)-w.block+largestItemHead+len(r.key)-shared+len(r.value) <= pageBytes {
-		w.buffer = w.buffer[:len(appendItem(w.buffer, *r, shared))] // It has room, and a new pointer would trouble the collector.
+		w.buffer = w.buffer[:len(appendItem(w.buffer, r, shared))] // It has room, and a new pointer would trouble the collector.
 	} else {
 		w.endBlock()
 		w.block = len(w.buffer)
-		w.buffer = appendItem(append(slices.Grow(w.buffer, pageBytes), make([]byte, blockHead)...), *r, 0)
+		w.buffer = appendItem(append(slices.Grow(w.buffer, pageBytes), make([]byte, blockHead)...), r, 0)
 		w.separators.add(r.key[:shared+1], w.info.pages, roundUp(len(w.buffer)-w.block, pageBytes)/pageBytes)
 	}
 	w.info.last = w.info.last[:shared]
