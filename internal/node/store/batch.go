@@ -111,7 +111,7 @@ func (b *Batch) add(key, value []byte, deleted uint64, postings []Posting) {
 	}
 	offset := len(b.log)
 	b.items = append(b.items, sortItem{offset: uint32(offset), length: uint32(len(key))})
-	b.items[len(b.items)-1].carry(key)
+	b.items[len(b.items)-1].carry(slices.Clip(key))
 	if size := changeHead + len(key) + postingBytes*len(postings) + len(value); offset+size > cap(b.log) {
 		b.log = slices.Grow(b.log, size)
 	}

@@ -30,7 +30,7 @@ func FuzzManifest(f *testing.F) {
 }
 
 func FuzzBlock(f *testing.F) {
-	f.Add(appendItem(appendItem(nil, row{key: []byte("ab"), value: make([]byte, 200)}, 0), row{key: []byte("ac"), deleted: true}, 1), []byte("ac"))
+	f.Add(appendItem(appendItem(nil, &row{key: []byte("ab"), value: make([]byte, 200)}, 0), &row{key: []byte("ac"), deleted: true}, 1), []byte("ac"))
 	f.Fuzz(func(t *testing.T, list, key []byte) {
 		if count, last, _ := seek(list, key); count > 0 && last.end() > len(list) {
 			t.Fatalf("item %+v lies outside %d bytes", last, len(list))
