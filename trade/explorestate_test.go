@@ -84,14 +84,14 @@ func (x *explorer) look(s state) (v *view, raised uint8) {
 			continue
 		case i < creditRow:
 			b := &v.bills[i]
-			mustDecode(rowKeys[i], b.decode(id, []byte(row)))
+			mustDecode(rowKeys[i], b.decode(id, entry.NewReader([]byte(row))))
 			if b.IssuedAt = 0; b.Offer.Until != 0 {
 				b.Offer.Until = notLapsed
 			}
 			fields, h = append(b.appendFields(nil), 0), &b.History
 		case i < drawingRow:
 			c := &v.credits[i-creditRow]
-			mustDecode(rowKeys[i], c.decode(id, []byte(row)))
+			mustDecode(rowKeys[i], c.decode(id, entry.NewReader([]byte(row))))
 			c.Advised = false // no other event depends on it
 			fields, h = c.appendFields(nil), &c.History
 		default:

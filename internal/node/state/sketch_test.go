@@ -204,7 +204,7 @@ func TestRowsOfDifferentMomentsDoNotStopTheNode(t *testing.T) {
 
 	r := c.PrepareRequest(c.people.Request("bank1", never, trade.Honour("bank1/C", "b", "D", []trade.BillVersion{{ID: "shipper1/B1", Version: 2}})))
 	w, honour := r.signed.space, &r.signed.writes[0]
-	own := w.rowsOf(honour)
+	own := ownRows{all: &w.rows, rows: w.rowsOf(honour)}
 	w.rows.keep(own.find(trade.BillKey("shipper1/B1")), unlocked)
 	honour.sketched = false
 	if w.sketchAll(); honour.sketched {
