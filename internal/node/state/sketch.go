@@ -39,40 +39,21 @@ func judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32,
 
 // sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
 // of an earlier one in the workspace, and whose sketch would hardly ever hold.
-//
-// Writes of one op go together, since the processor then guesses more branches of their rules right.
 func (w *workspace) sketchAll() {
 	if w.roster == nil {
 		return
 	}
-	var latest [entry.FirstGovernanceOp]int32 // for each op: a place in w.queued, plus one
-	w.queued, w.own.all = w.queued[:0], &w.rows
+	w.own.all = &w.rows
 	for i := range w.signed {
 		s := &w.signed[i]
-		filer := w.filers.has(s.member)
+		w.own.filer = w.filers.has(s.member)
 		for j := range s.writes {
-			if write := &s.writes[j]; write.Op < entry.FirstGovernanceOp && write.rows > 0 {
-				w.queued = append(w.queued, queuedWrite{int32(i), int32(j), latest[write.Op], filer})
-				latest[write.Op] = int32(len(w.queued))
+			write := &s.writes[j]
+			if w.own.rows, w.own.last = w.rowsOf(write), 0; write.Op < entry.FirstGovernanceOp && w.own.areLoaded() {
+				w.sketchAhead(s, write)
 			}
 		}
 	}
-	for _, place := range &latest {
-		for ; place > 0; place = w.queued[place-1].earlier {
-			q := &w.queued[place-1]
-			s := &w.signed[q.signed]
-			if w.own.rows, w.own.filer, w.own.last = w.rowsOf(&s.writes[q.write]), q.filer, 0; w.own.areLoaded() {
-				w.sketchAhead(s, &s.writes[q.write])
-			}
-		}
-	}
-}
-
-// queuedWrite is a write that waits for its sketch.
-type queuedWrite struct {
-	signed, write int32 // indexes
-	earlier       int32 // the place, plus one, of the one before it with the same op
-	filer         bool
 }
 
 // sketchAhead gives up at a panic. The rows were not all fetched at one moment, so together they may break an invariant
