@@ -2,6 +2,7 @@ package treehash
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/merkle"
@@ -23,19 +24,35 @@ func TestAgreesWithPackageMerkle(t *testing.T) {
 	}
 }
 
+func TestQueuedLeavesOfAnyLengthsAgreeToo(t *testing.T) {
+	h, random := New(), rand.NewChaCha8([32]byte{1})
+	lengths := rand.New(random).Perm(2*longestPadded + 1)
+	got, want := make([]merkle.Hash, len(lengths)), make([]merkle.Hash, len(lengths))
+	for i, length := range lengths {
+		data := make([]byte, length)
+		_, _ = random.Read(data)
+		want[i] = merkle.LeafHash(data)
+		h.QueueLeaf(&got[i], data)
+		clear(data)
+	}
+	if h.Release(); !slices.Equal(got, want) {
+		t.Fatal("the hashes differ")
+	}
+}
+
 // BenchmarkTree hashes 64 entries and their tree.
 func BenchmarkTree(b *testing.B) {
 	h, data, leaves := New(), make([]byte, 70), make([]merkle.Hash, 64)
-	run := func(leaf func([]byte) merkle.Hash, root func([]merkle.Hash) merkle.Hash) func(*testing.B) {
+	run := func(leaf func(*merkle.Hash, []byte), root func([]merkle.Hash) merkle.Hash) func(*testing.B) {
 		return func(b *testing.B) {
 			for b.Loop() {
 				for i := range leaves {
-					leaves[i] = leaf(data)
+					leaf(&leaves[i], data)
 				}
 				root(leaves)
 			}
 		}
 	}
-	b.Run("merkle", run(merkle.LeafHash, merkle.RootOf))
-	b.Run("treehash", run(h.Leaf, h.Root))
+	b.Run("merkle", run(func(into *merkle.Hash, data []byte) { *into = merkle.LeafHash(data) }, merkle.RootOf))
+	b.Run("treehash", run(h.QueueLeaf, h.Root))
 }

@@ -33,11 +33,9 @@ func (u unhashed) hash() {
 	hasher := treehash.New()
 	defer hasher.Release()
 	for position := u.First; position < u.End; position++ {
-		u.w.setLeaf(position, hasher.Leaf(u.w.entry(position)))
+		hasher.QueueLeaf(u.w.leaf(position), u.w.entry(position))
 	}
-	for position := u.First; position < u.End; position++ {
-		u.w.complete(hasher, position, 0, u.w.height)
-	}
+	u.w.complete(hasher, u.Span, 0, u.w.height)
 }
 
 // AppendUnhashed is Append for entries, after the first, whose leaf hashes nobody has made. Node and RootAt know
@@ -77,8 +75,6 @@ func (l *Ledger) Hash() {
 	unhashed{w, Span{from, min(h.handed.First, size)}}.hash()
 	unhashed{w, Span{h.handed.End, size}}.hash()
 	h.shares.Finish()
-	for last := from | (1<<w.height - 1); last < size; last += 1 << w.height {
-		w.complete(l.hasher, last, w.height, allLevels)
-	}
+	w.complete(l.hasher, Span{from, size}, w.height, allLevels)
 	h.from.Store(0)
 }

@@ -65,8 +65,8 @@ func (w *window) Node(level int, index uint64) (merkle.Hash, error) {
 // put sets the entry that follows the last one. It returns a new window if that needs a new bundle.
 func (w *window) put(hasher *treehash.Hasher, position uint64, data []byte, leaf merkle.Hash) *window {
 	w = w.putUnhashed(position, data)
-	w.setLeaf(position, leaf)
-	w.complete(hasher, position, 0, allLevels)
+	*w.leaf(position) = leaf
+	w.complete(hasher, Span{position, position + 1}, 0, allLevels)
 	return w
 }
 
@@ -97,20 +97,24 @@ func newBundles(height int, number uint64) []bundle {
 	return bundles
 }
 
-func (w *window) setLeaf(position uint64, leaf merkle.Hash) {
+// leaf returns where the hash of an entry lies.
+func (w *window) leaf(position uint64) *merkle.Hash {
 	b, slot := w.locate(position)
-	b.nodes[nodesBefore(slot)] = leaf
+	return &b.nodes[nodesBefore(slot)]
 }
 
 const allLevels = 64
 
-// complete makes the nodes that end at a position, above a level at which it has its node, and up to the level top.
-func (w *window) complete(hasher *treehash.Hasher, position uint64, level, top int) {
-	b, slot := w.locate(position)
-	completed := b.nodes[nodesBefore(slot):]
-	for ; level < top && position>>level&1 == 1; level++ {
-		left, _ := w.Node(level, position>>level-1) // a left sibling is in the window or on its edge
-		completed[level+1] = hasher.Node(&left, &completed[level])
+// complete makes the nodes that end within a span, above a level at which it has its nodes, and up to the level top.
+func (w *window) complete(hasher *treehash.Hasher, span Span, level, top int) {
+	for hasher.Flush(); level < top && span.First>>(level+1) < span.End>>(level+1); level++ {
+		for index := span.First >> (level + 1); index < span.End>>(level+1); index++ {
+			left, _ := w.Node(level, 2*index) // a left sibling is in the window or on its edge
+			b, slot := w.locate((index+1)<<(level+1) - 1)
+			completed := b.nodes[nodesBefore(slot):]
+			hasher.QueueNode(&completed[level+1], &left, &completed[level])
+		}
+		hasher.Flush()
 	}
 }
 
