@@ -19,3 +19,12 @@ func TestAllWithinJudgesEachByteInEachPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestASealedNumberHasOnlyBase32(t *testing.T) {
+	for c := range 256 {
+		number := SealedMark + strings.Repeat("A", SealedIDLength-1) + string([]byte{byte(c)})
+		if isSealedNumber(number) != ('A' <= c && c <= 'Z' || '2' <= c && c <= '7') {
+			t.Fatalf("%q is judged wrongly", number)
+		}
+	}
+}

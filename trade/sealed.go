@@ -39,12 +39,13 @@ func isSealedNumber(number string) bool {
 	if !marked || len(code) != SealedIDLength {
 		return false
 	}
+	// A branch for letters and one for digits would be guessed wrong several times in each id.
+	const alphabet uint64 = (1<<6 - 1) | (1<<26-1)<<('A'-'2') // a bit for each character, from '2' on
+	valid := uint64(1)
 	for _, c := range []byte(code) {
-		if (c < 'A' || c > 'Z') && (c < '2' || c > '7') {
-			return false
-		}
+		valid &= alphabet >> (c - '2')
 	}
-	return true
+	return valid == 1
 }
 
 // Label is what the first issue of a sealed id says of its number. The zero Label is none.
