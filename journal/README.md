@@ -89,6 +89,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Joining and repair](decisions/joining.md) | History moves in stretches that each carry a proof, so joining, repair and the scrub are one piece of code. |
 | [Copies of the history](decisions/copies-of-the-history.md) | Each node says what it lacks, anyone can count the copies, and a node is not ready until it holds the history. |
 | [The state digest](decisions/state-digest.md) | The digest of all rows is LtHash16 at its published size, with each row's hash expanded by AES. From version 4 of `apply` it holds only older rows. |
+| [Less for each write](decisions/less-for-each-write.md) | A benchmark of a follower's whole path, and what each attempt on its cost gained. |
 | [The cost of a row](decisions/cost-of-a-row.md) | The rules note a write's members for the feeds, cached rows change in place, and young runs are cheaper to write. A row costs half as much. |
 | [The budget of a write](decisions/budget-of-a-write.md) | What a write costs each node, part by part. Index rows are made at the flush, and the hashes are made several at a time. |
 | [Stores in step, and work in order](decisions/in-step-and-in-order.md) | At the top rate all stores merged at once. What the leader still does in order, and how that is measured as CPU time. |

@@ -141,11 +141,22 @@ func (w *world) checkConcerned(write entry.Write, noted rules.MemberSet) {
 func (w *world) apply(member string, write entry.Write) error {
 	err := w.try(member, write)
 	if err == nil {
+		for key, value := range w.changes {
+			checkListings([]byte(key), w.rows[key], value)
+		}
 		maps.Copy(w.rows, w.changes)
 		w.saved[w.position] = attempt{member, write}
 		w.position++
 	}
 	return err
+}
+
+// checkListings holds the short cuts to the lists themselves.
+func checkListings(key, from, to []byte) {
+	before, after := trade.AppendListings(nil, key, from), trade.AppendListings(nil, key, to)
+	if trade.IsListed(key, to) != (len(after) > 0) || trade.ListedAlike(key, from, to) && !slices.Equal(before, after) {
+		panic(fmt.Sprintf("a short cut is wrong about row %q, which goes from %v to %v", key, before, after))
+	}
 }
 
 // outcome is "saved", "earlier", "refused RULE" or "not now RULE".

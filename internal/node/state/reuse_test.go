@@ -40,3 +40,21 @@ func TestTheCacheForgetsADeletedRow(t *testing.T) {
 		}
 	}
 }
+
+// While a write is under way the cache has forgotten a row that the store still has.
+func TestAReadDuringAWriteLeavesNoOldRowInTheCache(t *testing.T) {
+	m := must(Open(configOn(vfs.NewMem(), newConsortium())))
+	defer m.Close()
+	key, value := rules.AppendReferenceKey(nil, "bank1", "ref"), []byte{1}
+	check(t, m.store.write(slices.Values([]rowChange{{key: key, value: value}}), &progress{ledger: m.id}))
+	check(t, m.store.write(func(yield func(rowChange) bool) {
+		yield(rowChange{key: key, previous: value})
+		for i := range byte(200) { // more than the cache is told of at once
+			yield(rowChange{key: []byte{rules.RecordPrefix, i}, value: value})
+		}
+		must(m.store.get(key))
+	}, &progress{ledger: m.id}))
+	if got := must(m.store.get(key)); got != nil {
+		t.Fatalf("the deleted row reads as %v", got)
+	}
+}
