@@ -183,9 +183,10 @@ func (r *recorder) likeSealed(w entry.Write) entry.Write {
 		token(text, 40)
 	}
 	token(&e.Drawing, 48)
-	if e.Op == trade.OpIssueCredit {
+	switch e.Op {
+	case trade.OpIssueCredit:
 		r.payees[e.Document] = e.Beneficiary.Customer
-	} else if e.Op == trade.OpHonour {
+	case trade.OpHonour:
 		e.Payees = []string{r.payees[e.Document]}
 	}
 	if e.Version == 0 && e.Ref == "" {
