@@ -55,7 +55,9 @@ func loseFirstEntries(t *testing.T) *cluster {
 		_, err := c.writer.Get(c.context(), client.Read{Node: name})
 		c.must(err)
 	}
+	c.must(c.Pause(c.Nodes()...)) // Otherwise the scrub of one node can find its damage, and mend it from a node that has none yet.
 	c.spoil(100, c.Nodes()...)
+	c.must(c.Resume(c.Nodes()...))
 	for _, name := range c.Nodes() {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		_, err := c.writer.Entries(ctx, client.Query{Node: name, Limit: 1}) // A reader meets the damage sooner than the scrub.

@@ -8,4 +8,7 @@
 
 **Fix.** The test waits for two bases in turn, since the second proves that the first is done. The 1,200 extra writes are gone, and a node that still gives the damaged entry fails the test at once. It passes in the patched build.
 
-**Seen again** once in 0.6.0, in a run of CI with the simulator's seeds beside it: one node of three mended the others. Twelve further runs did not show it, and the cause is not known. The test is unchanged.
+**Seen again** once in 0.6.0, with another cause, which also lay in the test. It damaged the running nodes one after another, and reads each one's 45 MB of packs to find the place.
+The scrub's second pass begins 10 s after a node's start, at position 0. On that host the set-up took just as long, so two nodes found their damage and fetched the bundle from the third, which had none yet. The logs show both warnings at 10 s, and none at the third node.
+
+With a wait before the third node's damage, the test failed with the same logs. It now pauses the nodes while it damages them, and passes with that wait.
