@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
@@ -20,4 +21,18 @@ func ListPacks(ctx context.Context, from Source) (packs []pack.Object, err error
 		}
 	}
 	return packs, err
+}
+
+// LooseEnds returns the positions at which a pack ends and no other goes on. It leaves out the packs that end past limit.
+func LooseEnds(packs []pack.Object, limit uint64) (ends []uint64) {
+	var spans []copies.Span
+	for _, o := range packs {
+		if o.Name.End <= limit {
+			spans = append(spans, copies.Span{First: o.Name.First, End: o.Name.End})
+		}
+	}
+	for _, run := range copies.Union(spans) {
+		ends = append(ends, run.End)
+	}
+	return ends
 }

@@ -16,6 +16,8 @@ type Supplements string
 const (
 	// Tails have the last entries under a snapshot's certificate, and go by the snapshot's size.
 	Tails Supplements = "tails"
+	// Sequels have the entries that follow a pack, at least to the end of its last request, and go by the pack's end.
+	Sequels Supplements = "sequels"
 	// Outlines have the hashes of a lost range, and go by the start of its segment.
 	Outlines Supplements = "outlines"
 

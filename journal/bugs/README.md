@@ -405,6 +405,7 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A recovery carried ledger time to a date that fast clocks had left](recovery/recovery-carries-time-ahead.md)
 - [A plan took no entry from a receipt](recovery/plan-takes-no-entry-from-receipt.md)
 - [A plan dropped the writes after a bucket's last root entry](recovery/plan-drops-writes-past-last-root.md)
+- [A recovery lost the request that a pack's end had cut](recovery/request-cut-by-a-packs-end.md)
 
 ## Upgrades
 

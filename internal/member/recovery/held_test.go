@@ -7,14 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
-	"tidewater.example/tidewater/trade"
 )
 
 // These are saved writes of which the pool holds every byte.
@@ -82,37 +78,6 @@ func TestAPackThatEndsWithAWrite(t *testing.T) {
 			t.Error("the kept write's receipt:", err)
 		}
 	}
-}
-
-// The request's signature covers writes that no copy has.
-func TestAPackThatEndsWithinARequest(t *testing.T) {
-	h := newHistory(t, lastPacked-1, cargo)
-	first := h.ledger.Size()
-	var writes []entry.Write
-	for _, key := range []string{"a", "b", "c", "d", "e"} {
-		writes = append(writes, trade.AppendRecord(key, key, nil, false))
-	}
-	q := h.Request("bank1", h.time.Add(time.Minute), writes...)
-	header := q.Header(h.time, nil)
-	var entries [][]byte
-	for _, body := range q.Bodies {
-		entries, header.Sealed = append(entries, append(header.Append(nil), body...)), false
-	}
-	h.append(entries...)
-	for range 7 {
-		h.certificates = append(h.certificates, h.seal())
-	}
-	plan, base, err := h.planFrom(t, h.packs())
-	if check(t, err, ""); plan.Sources[0].Size != packsEnd || first >= packsEnd {
-		t.Fatalf("the packs do not end within the request at %d: %v", first, plan.Sources)
-	}
-	h.checkInstalls(t, plan, base)
-	known.Bug(t, "request-cut-by-a-packs-end", func() error {
-		if plan.Base.Size < packsEnd && len(plan.Losses) == 0 {
-			t.Error("the plan drops the request, and does not say so")
-		}
-		return known.Excess("the number of entries that the base lacks", packsEnd-plan.Base.Size, 0, packsEnd-first)
-	})
 }
 
 func TestThePacksLastWriteIsNotTakenAgainstAReceipt(t *testing.T) {

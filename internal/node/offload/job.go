@@ -42,6 +42,11 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		k.Yield(ctx, bytes/cheaper)
 		return ctx.Err()
 	}
+	if j.action == upload {
+		if _, err := k.keepSequel(ctx, j.pack.Name.End); err != nil {
+			return err
+		}
+	}
 	if j.action == salvage {
 		return k.salvage(ctx, j.Segment, pace)
 	} else if k.isShort(j.pack) {

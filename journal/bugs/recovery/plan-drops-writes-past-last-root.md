@@ -18,9 +18,7 @@ A first patch did only that, and was unsound in three ways:
 - To take only what a receipt proves. The members that hold the receipts need not be those that plan.
 - To take the end of a disk's log too. No certificate can cover entries that no root entry follows there, so none was saved.
 
-**Limits.** A request that the pack's end cuts in two is still lost, and listed, since its signature covers writes that no copy has (`request-cut-by-a-packs-end`). It counts as a bug, since a receipt could prove the writes that the pack does have.
-That fix is large. Without a receipt nothing signed covers those writes, and whoever can write the bucket could have made them up. With one, the base would end within a request.
-But `apply` takes only whole requests, and the audit allows a cut one only beside a gap. So the order would have to name the cut, and replay, the base's file, feeds and audits would need a rule for it, which the frozen versions cannot get.
+**Limits.** A request that the pack's end cuts in two [needed a further fix](request-cut-by-a-packs-end.md).
 That the end is unproved is the planner's word, as the list of losses is. A signer's own receipts are compared with the base as before.
 
 **Tests.** `TestAPackThatEndsWithAWrite`, `TestThePacksLastWriteIsNotTakenAgainstAReceipt` and `TestAPlanFromABaseThatEndsWithAWrite`. No test has a change of voters among those last entries.

@@ -54,7 +54,7 @@ func (p *Pool) addPacks(ctx context.Context, source *Source, from bucket.Source,
 	}
 	log.Last = log.Committed
 	p.addLogs(log)
-	return nil
+	return p.addSequels(ctx, source, from, files)
 }
 
 // standingPacks leaves the void packs out, and notes each order past whose base one of those reaches.

@@ -40,7 +40,7 @@ type Pool struct {
 
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
-	proved    []*Log // the entries of the receipts among the Proofs
+	fillers   []*Log // copies that only fill what the Logs lack: the entries of receipts, and most sequels of packs
 	states    []*Stored
 	snapshots []snapshot.Located // among the states
 	genesis   *governance.Genesis

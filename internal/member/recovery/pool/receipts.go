@@ -12,13 +12,13 @@ import (
 func (p *Pool) addProvedEntries(source *Source, proofs []Proof) {
 	for _, proof := range proofs {
 		if r := proof.Receipt; r != nil && !proof.GivenUp {
-			p.proved = append(p.proved, &Log{Source: source, First: r.Position, End: r.Position + 1, Settled: r.Position + 1, reader: oneEntry(r.Entry)})
+			p.fillers = append(p.fillers, &Log{Source: source, First: r.Position, End: r.Position + 1, Settled: r.Position + 1, reader: oneEntry(r.Entry)})
 		}
 	}
 }
 
-// Copies returns all that can give entries: the logs, and then the receipts, which so fill only the holes.
-func (p *Pool) Copies() []*Log { return slices.Concat(p.Logs, p.proved) }
+// Copies returns all that can give entries: the logs, and then those that only fill their holes.
+func (p *Pool) Copies() []*Log { return slices.Concat(p.Logs, p.fillers) }
 
 type oneEntry []byte
 
