@@ -43,7 +43,7 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		return ctx.Err()
 	}
 	if j.action == upload {
-		if _, err := k.keepSequel(ctx, j.pack.Name.End); err != nil {
+		if err := k.keepSequel(ctx, j.pack.Name.End, &sequel{}); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -42,32 +43,44 @@ func (k *Keeper) sequelOf(end uint64) (*ledger.Stretch, error) {
 	return nil, ledger.ErrMissing // Committed entries end with a root entry, so this is a hole.
 }
 
+// sequel is made once, since its certificate may be the newest, which every commit replaces.
+type sequel struct {
+	stretch *ledger.Stretch
+	keptAt  time.Time
+}
+
 // keepSequel stores a sequel, and reads it back. If the node lacks those entries, the pack is still worth having, and keepSequels tries again.
-func (k *Keeper) keepSequel(ctx context.Context, end uint64) (kept bool, err error) {
-	s, err := k.sequelOf(end)
-	if errors.Is(err, ledger.ErrMissing) {
-		return false, nil
-	} else if err == nil && len(s.Entries) > 0 {
-		err = bucket.Sequels.Keep(ctx, k.Store.Bucket, end, s.Append(nil))
+func (k *Keeper) keepSequel(ctx context.Context, end uint64, s *sequel) (err error) {
+	if s.stretch == nil {
+		if s.stretch, err = k.sequelOf(end); errors.Is(err, ledger.ErrMissing) {
+			return nil
+		}
 	}
-	return err == nil, err
+	if err == nil && len(s.stretch.Entries) > 0 {
+		err = bucket.Sequels.Keep(ctx, k.Store.Bucket, end, s.stretch.Append(nil))
+	}
+	if err == nil {
+		s.keptAt = time.Now()
+	}
+	return err
 }
 
 // keepSequels sees to the packs from which no other goes on, until ctx ends. An earlier release may have uploaded them, or an operator copied them.
 func (k *Keeper) keepSequels(ctx context.Context) {
-	keptAt, warned := map[uint64]time.Time{}, false
+	sequels, failing := map[uint64]sequel{}, false
 	for wake.Sleep(ctx, time.Second) {
-		maps.DeleteFunc(keptAt, func(_ uint64, at time.Time) bool { return time.Since(at) > sequelPause })
-		for _, end := range k.looseEnds() {
-			if _, done := keptAt[end]; done || !k.isWorking() {
+		ends := k.looseEnds()
+		maps.DeleteFunc(sequels, func(end uint64, _ sequel) bool { return !slices.Contains(ends, end) })
+		for _, end := range ends {
+			s := sequels[end]
+			if time.Since(s.keptAt) < sequelPause || !k.isWorking() {
 				continue
-			} else if kept, err := k.keepSequel(ctx, end); kept {
-				keptAt[end], warned = time.Now(), false
-			} else if err != nil && ctx.Err() == nil {
-				if !warned {
-					k.Log.Warn("the entries that follow a pack could not be uploaded, and the node will try again", "position", end, "cause", err)
-				}
-				warned = true
+			}
+			err := k.keepSequel(ctx, end, &s)
+			if err != nil && !failing && ctx.Err() == nil {
+				k.Log.Warn("the entries that follow a pack could not be uploaded, and the node will try again", "position", end, "cause", err)
+			}
+			if sequels[end], failing = s, err != nil; failing {
 				wake.Sleep(ctx, probePause)
 			}
 		}

@@ -14,7 +14,14 @@
 
 A node that lacks the entries after a pack uploads the pack all the same, and stores the sequel once it has them. To wait would risk 262,144 entries for the sake of one request.
 
-**Cost.** One small object and three requests for each pack. Earlier releases never list that folder.
+**Cost.** An object of about a thousand entries for each pack. While no waypoint follows the newest pack, each start of the node may add another. Earlier releases never list that folder.
+
+**At full size,** three nodes of 0.5.0 took requests of 50 writes, and one uploaded its first pack to SeaweedFS. Every node was then destroyed, in two copies of that network.
+
+| the bucket | the base | |
+|---|---|---|
+| as 0.5.0 left it | 262,095 entries | The plan named the request at 262,095 to 262,144. |
+| after the nodes had run 0.6.0 for 5 s | 263,165 entries, all certified | The new nodes took a write, and the audit passed. |
 
 **Rejected.**
 
