@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
@@ -120,7 +121,7 @@ func TestAVoidSequelIsPassedOver(t *testing.T) {
 	}
 }
 
-// This is request-in-no-whole-copy. The request's signature covers a write that no source has.
+// The request's signature covers a write that no source has.
 func TestARequestThatNoSourceHasWholeIsNamed(t *testing.T) {
 	h := newCutHistory(t)
 	packs := h.packs()
@@ -133,5 +134,8 @@ func TestARequestThatNoSourceHasWholeIsNamed(t *testing.T) {
 		if objections := must(h.review(h.signer(), plan, base)); plan.Base.Size != requestFirst || !slices.Contains(objections, want) {
 			t.Errorf("the base has %d entries, and a signer is told %v", plan.Base.Size, objections)
 		}
+		known.Bug(t, "request-in-no-whole-copy", func() error {
+			return known.Excess("the number of packed entries that the base lacks", packsEnd-plan.Base.Size, 0, packsEnd-requestFirst)
+		})
 	}
 }

@@ -43,7 +43,8 @@ func (k *Keeper) do(ctx context.Context, j job) (err error) {
 		return ctx.Err()
 	}
 	if j.action == upload {
-		if err := k.keepSequel(ctx, j.pack.Name.End, &sequel{}); err != nil {
+		// If the node lacks the next entries, the pack is still worth having, and keepSequels tries again.
+		if err := k.storeSequel(ctx, j.pack.Name.End); err != nil && !errors.Is(err, ledger.ErrMissing) {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package offload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -18,8 +19,8 @@ import (
 // none of them without the rest. So each pack's sequel goes into the bucket before the pack does. See
 // journal/bugs/recovery/request-cut-by-a-packs-end.md.
 
-// sequelPause is how long a sequel counts as stored before it is read back again.
-const sequelPause = 10 * time.Minute
+// A sequel is read back again after sequelPause, or after retryPause if that or its upload has failed.
+const sequelPause, retryPause = 10 * time.Minute, 30 * time.Second
 
 // sequelOf returns the entries from a pack's end up to the next certificate or, if that is far, the rest of the pack's last request.
 func (k *Keeper) sequelOf(end uint64) (*ledger.Stretch, error) {
@@ -43,45 +44,50 @@ func (k *Keeper) sequelOf(end uint64) (*ledger.Stretch, error) {
 	return nil, ledger.ErrMissing // Committed entries end with a root entry, so this is a hole.
 }
 
-// sequel is made once, since its certificate may be the newest, which every commit replaces.
-type sequel struct {
-	stretch *ledger.Stretch
-	keptAt  time.Time
+// storeSequel stores a sequel, and reads it back.
+func (k *Keeper) storeSequel(ctx context.Context, end uint64) error {
+	s, err := k.sequelOf(end)
+	if err != nil || len(s.Entries) == 0 {
+		return err
+	}
+	return bucket.Sequels.Keep(ctx, k.Store.Bucket, end, s.Append(nil))
 }
 
-// keepSequel stores a sequel, and reads it back. If the node lacks those entries, the pack is still worth having, and keepSequels tries again.
-func (k *Keeper) keepSequel(ctx context.Context, end uint64, s *sequel) (err error) {
-	if s.stretch == nil {
-		if s.stretch, err = k.sequelOf(end); errors.Is(err, ledger.ErrMissing) {
+// keepSequel stores a sequel unless the bucket has one of this history. Those of other nodes and other times end elsewhere, and serve as well.
+func (k *Keeper) keepSequel(ctx context.Context, end uint64) error {
+	listed, err := bucket.Sequels.List(ctx, k.Store)
+	if err != nil {
+		return err
+	}
+	for _, o := range slices.DeleteFunc(listed, func(o bucket.Supplement) bool { return o.Position != end }) {
+		data, err := o.Read(ctx, k.Store)
+		if err != nil && !errors.Is(err, bucket.ErrDamaged) {
+			return err
+		}
+		stored := ledger.ReadStretch(new(entry.NewReader(data)))
+		own, err := k.Ledger.Extract(ledger.Span{First: end, End: end + uint64(len(stored.Entries))}, math.MaxInt)
+		if err == nil && len(own.Entries) > 0 && slices.EqualFunc(own.Entries, stored.Entries, bytes.Equal) {
 			return nil
 		}
 	}
-	if err == nil && len(s.stretch.Entries) > 0 {
-		err = bucket.Sequels.Keep(ctx, k.Store.Bucket, end, s.stretch.Append(nil))
-	}
-	if err == nil {
-		s.keptAt = time.Now()
-	}
-	return err
+	return k.storeSequel(ctx, end)
 }
 
 // keepSequels sees to the packs from which no other goes on, until ctx ends. An earlier release may have uploaded them, or an operator copied them.
 func (k *Keeper) keepSequels(ctx context.Context) {
-	sequels, failing := map[uint64]sequel{}, false
+	due, failing := map[uint64]time.Time{}, false
 	for wake.Sleep(ctx, time.Second) {
-		ends := k.looseEnds()
-		maps.DeleteFunc(sequels, func(end uint64, _ sequel) bool { return !slices.Contains(ends, end) })
-		for _, end := range ends {
-			s := sequels[end]
-			if time.Since(s.keptAt) < sequelPause || !k.isWorking() {
+		maps.DeleteFunc(due, func(_ uint64, at time.Time) bool { return time.Now().After(at) })
+		for _, end := range k.looseEnds() {
+			if _, rests := due[end]; rests || !k.isWorking() {
 				continue
 			}
-			err := k.keepSequel(ctx, end, &s)
-			if err != nil && !failing && ctx.Err() == nil {
-				k.Log.Warn("the entries that follow a pack could not be uploaded, and the node will try again", "position", end, "cause", err)
+			err := k.keepSequel(ctx, end)
+			if err != nil && !failing && ctx.Err() == nil && !errors.Is(err, ledger.ErrMissing) {
+				k.Log.Warn("the entries that follow a pack could not be stored in the bucket, and the node will try again", "position", end, "cause", err)
 			}
-			if sequels[end], failing = s, err != nil; failing {
-				wake.Sleep(ctx, probePause)
+			if due[end], failing = time.Now().Add(sequelPause), err != nil; failing {
+				due[end] = time.Now().Add(retryPause)
 			}
 		}
 	}

@@ -49,10 +49,17 @@ func TestABucketThatAnEarlierReleaseFilledGetsASequel(t *testing.T) {
 		for number := range uint64(fullPacks) {
 			storePacks(t, k, k.Ledger, k.Ledger.Segment(number).Span)
 		}
+		void := New(Config{Ledger: fullLedger(t, 0), Store: k.Store})
+		must(t, void.storeSequel(t.Context(), k.Ledger.Segment(fullPacks-1).End))
 	})
-	r.await("the sequel", func() bool { return r.hasSequel(r.Ledger.Segment(fullPacks - 1).End) })
-	if keys := r.bucket.Keys(string(bucket.Sequels)); len(keys) != 1 {
-		t.Errorf("only the newest pack needs a sequel, and the bucket has %v", keys)
+	end := r.Ledger.Segment(fullPacks - 1).End
+	r.await("the sequel", func() bool { return len(r.bucket.Keys(string(bucket.Sequels))) > 1 })
+	r.stop()
+	r.Ledger.Append([][]byte{{0}}, []merkle.Hash{merkle.LeafHash([]byte{0})})
+	r.Ledger.Commit(&entry.Certificate{Checkpoint: entry.Checkpoint{Size: r.Ledger.Size(), Root: r.Ledger.Root()}})
+	must(t, r.keepSequel(t.Context(), end))
+	if keys := r.bucket.Keys(string(bucket.Sequels)); len(keys) != 2 {
+		t.Errorf("beside the void sequel, the newest pack needs one, and the bucket has %v", keys)
 	}
 }
 

@@ -8,13 +8,13 @@
 
 - Before a node uploads a pack, it stores the pack's *sequel*: the entries from its end up to the next certificate, with that certificate. A plan takes it like any committed log.
   So the bucket's last entries are now certified too, where signers had to accept them unproved.
-- A node also stores the sequel of each pack from which no other goes on, and reads it back every ten minutes. That serves a bucket that 0.5.0 has filled, or an operator has copied.
+- For each pack from which no other goes on, a node checks every ten minutes that the bucket has a sequel with its own entries, and otherwise stores one. That serves a bucket that 0.5.0 has filled, or an operator has copied.
 - If no certificate is within 4,096 entries, as in history that came from an export, the sequel is only the rest of the request.
 - A plan completes a request from receipts. The member that wrote it has got one for each write. The pool had read those, but used them only before a root entry.
 
 A node that lacks the entries after a pack uploads the pack all the same, and stores the sequel once it has them. To wait would risk 262,144 entries for the sake of one request.
 
-**Cost.** An object of about a thousand entries for each pack. While no waypoint follows the newest pack, each start of the node may add another. Earlier releases never list that folder.
+**Cost.** An object of about a thousand entries for each pack. Earlier releases never list that folder.
 
 **At full size,** three nodes of 0.5.0 took requests of 50 writes, and one uploaded its first pack to SeaweedFS. Every node was then destroyed, in two copies of that network.
 
@@ -22,6 +22,9 @@ A node that lacks the entries after a pack uploads the pack all the same, and st
 |---|---|---|
 | as 0.5.0 left it | 262,095 entries | The plan named the request at 262,095 to 262,144. |
 | after the nodes had run 0.6.0 for 5 s | 263,165 entries, all certified | The new nodes took a write, and the audit passed. |
+
+**A wrong first try** stored that second sequel without a look at the bucket. It mostly differed from the first, since it ended at a newer certificate, and two fault tests failed.
+`TestTwoRecoveriesInARow` kept a write that it meant to lose. In `TestOldHistoryLivesInRealBuckets` the deleted buckets came back, as we take it because SeaweedFS creates a bucket for a late upload. Both pass unchanged now.
 
 **Rejected.**
 
