@@ -174,13 +174,25 @@ A node that is catching up weighs the voters of its own log's end, so half of an
 
 ## A reading of the whole difference from 0.5.0
 
-A model that wrote none of it read the changed lines of the fault suite and the known issues' scripts, and ran nothing. It found these, which the verdicts above leave out. None is mended yet.
+A model that wrote none of it read the changed lines of the fault suite and the known issues' scripts, and ran nothing. It found these, which the verdicts above leave out. Two have been mended since.
 
 | test | what is looser |
 |---|---|
 | `slow-near-node-after-outage` | CI excuses 3 s, where it demanded 2. The system is not fixed. |
-| `destroyDuringATransition` | It awaits n6 as well as n1, so a lagging n6 is never played. |
+| `destroyDuringATransition` | It awaits n6 as well as n1, so a lagging n6 is never played. **Mended:** a second test awaits only n1, as before. It pauses n6 first, and demands that n6's log lacks the transition. |
 | Two scenarios with a credit that has expired | They expect "not now", where they expected a refusal. |
-| The script of migrated files | It stops all nodes, where it restarted them in turn. |
+| The script of migrated files | It stops all nodes, where it restarted them in turn. **Mended:** it restarts them in turn again, n1 last, and demands readiness within 30 s of each step. After the first two steps it demands that only of the majority, since 0.3.0 and 0.6.0 do not link. |
 
-Version 6's further steps in the office shift each seed's draws. Five deleted scripts have no verdict by name, and their replacements were not read: those that began `damaged-new-voters`, `rcv8-vouch`, `op8-audit`, `dev6-refused` and `rcv5-void-disk`.
+Version 6's further steps in the office shift each seed's draws.
+
+### Five scripts
+
+A model that wrote neither the scripts nor their replacements read both, and ran the replacements. None needs restoring. CI ran only the fourth script, and runs all the replacements.
+
+| script | what covers its case | verdict |
+|---|---|---|
+| `damaged-new-voters-stay-closed` | `TestDamagedNewVotersLearnFromASoundOne…`, on real nodes | Covered. A majority must be ready, which takes a damaged voter, and one on a release that was never accepted must wait. The cards are this release's and the nodes run a relabelled build, where the script had 0.4.0 make the cards. It has 3 voters for 4, and a minute or two for 40 s, but the bug was a halt. |
+| `rcv8-vouch-takes-replaced-disk` | `TestNobodyCanVouchForADisk…`, on real nodes | As strict. It has the same steps, and demands the same refusal, for "old copy". |
+| `op8-audit-claims-lost-range` | `TestStatesLostPastALossMendFromASnapshotInABucket`, with a real bucket | As strict. It demands an empty list of lost ranges, from which the sentence is printed, and fails with the fix taken out. `loss_process_test.go` has the script's control. |
+| `dev6-refused-presentation-saved-after-upgrade` | The script itself, under `fixed/` | It was moved, and now must hold. It upgrades with a pause, as 0.4.0 must. The repeat may fail in any way, but a marked one must then be saved. |
+| `rcv5-void-disk-with-other-voters-passes` | `TestASecondRecoveryPassesOverADisk…` on real nodes, and `TestNoBaseComesFromADisk…` | Stricter in its checks: every receipt is held to the audited ledger, where the script checked eleven. The disk's first pack is moved away by hand, and not by a bucket. The second test has the script's `--short` case. |

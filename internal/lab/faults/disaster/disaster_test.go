@@ -182,11 +182,21 @@ func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
 // A kill that misses the transition still makes a recovery, which is judged like any other.
 func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
 	t.Parallel()
+	aimAtATransition(t, false)
+}
+
+// Only one of the two survivors has heard of the transition.
+func TestAMajorityIsDestroyedDuringATransitionThatASurvivorHasMissed(t *testing.T) {
+	t.Parallel()
+	aimAtATransition(t, true)
+}
+
+func aimAtATransition(t *testing.T, n6Lags bool) {
 	localnettest.TakeTurn(t) // A try that was skipped would pass for a miss.
 	const tries = 8
 	for try := range tries {
 		var hit bool
-		if !t.Run(fmt.Sprint(try), func(t *testing.T) { hit = destroyDuringATransition(t) }) || hit {
+		if !t.Run(fmt.Sprint(try), func(t *testing.T) { hit = destroyDuringATransition(t, n6Lags) }) || hit {
 			return
 		}
 	}
@@ -208,7 +218,7 @@ func (r *rig) endInATransition(logs []merkle.Nodes) bool {
 }
 
 // Long links make the transition last 200 ms, so that a kill can be aimed at it. The survivors' logs tell whether it has hit.
-func destroyDuringATransition(t *testing.T) (hit bool) {
+func destroyDuringATransition(t *testing.T, n6Lags bool) (hit bool) {
 	r, links := newProxiedRig(t, 6)
 	id, decider, err := r.Canvass(r.ctx, governance.Action{Nodes: governance.NodeChange{Retire: []string{"n5", "n6"}}})
 	r.must(err)
@@ -218,16 +228,24 @@ func destroyDuringATransition(t *testing.T) (hit bool) {
 			links.Impose(from, to, proxy.Condition{Delay: 100 * time.Millisecond})
 		}
 	}
+	awaited := []string{"n1", "n6"}
+	if n6Lags {
+		awaited = awaited[:1]
+		r.must(r.Pause("n6"))
+	}
 	r.awaitWrites(1)
 	voting, giveUp := context.WithCancel(r.ctx)
 	var voter sync.WaitGroup
 	voter.Go(func() { _ = r.Vote(voting, decider, id) }) // its receipt may never come
-	for _, survivor := range []string{"n1", "n6"} {
+	for _, survivor := range awaited {
 		r.await(survivor+" is in the transition, or past it", func() bool {
 			status, err := watcher.NodeStatus(r.ctx, survivor)
 			isRetired := func(p governance.Peer) bool { return p.Role == governance.Retired }
 			return err == nil && (status.Sets != nil || slices.ContainsFunc(watcher.KnownDirectory().Nodes, isRetired))
 		})
+	}
+	if n6Lags {
+		time.Sleep(50 * time.Millisecond) // for n1's disk
 	}
 	r.must(r.Kill(r.Nodes()...))
 	giveUp()
@@ -235,7 +253,9 @@ func destroyDuringATransition(t *testing.T) (hit bool) {
 	r.destroy("n2", "n3", "n4", "n5")
 	done, survivors := r.recover()
 	r.judge(done, survivors...)
-	hit = r.endInATransition(survivors)
+	if hit = r.endInATransition(survivors); n6Lags && r.endInATransition(survivors[1:]) {
+		t.Error("n6 has the transition")
+	}
 	if ends := done.Plan.Ends(); hit && len(ends) != 2 || len(ends) == 2 && (!ends[0].Has("n6") || ends[1].Has("n6")) {
 		t.Errorf("the order ends %v", ends)
 	}
