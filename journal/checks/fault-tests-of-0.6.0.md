@@ -187,7 +187,7 @@ Version 6's further steps in the office shift each seed's draws.
 
 ### Five scripts
 
-A model that wrote neither the scripts nor their replacements read both, and ran the replacements. None needs restoring. CI ran only the fourth script, and runs all the replacements.
+A model that wrote neither the scripts nor their replacements read both, and ran the Go tests among them. None needs restoring. CI ran only the fourth script, and runs all the replacements.
 
 | script | what covers its case | verdict |
 |---|---|---|
