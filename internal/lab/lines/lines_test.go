@@ -286,3 +286,18 @@ func TestRandomPaths(t *testing.T) {
 		}
 	}
 }
+
+func TestADelayThatCreepsThrottlesNothingForLong(t *testing.T) {
+	effort.Medium(t)
+	for _, perSecond := range []time.Duration{15 * ms, 30 * ms, 100 * ms, 250 * ms} {
+		r := newRig(1, Quality{Delay: 20 * ms})
+		f := r.flow(4*Mbit, false)
+		r.run(second)
+		for delay := 20 * ms; delay < 400*ms; delay += perSecond / 10 {
+			r.set(Quality{Delay: delay})
+			r.run(100 * ms)
+		}
+		r.run(3 * second)
+		expect(t, max(f.wait(1), f.behind()) < 500*ms+3*perSecond, f)
+	}
+}

@@ -25,6 +25,7 @@ type dip struct {
 	opening time.Duration // the first delay of that stretch
 	least   time.Duration // and its least
 	helped  bool          // an earlier cut in this run has lessened the loss
+	vain    *vainCut      // the one before, if the delay has only grown since
 }
 
 // cut begins a dip.
@@ -68,11 +69,11 @@ func (p *Pacer) judgeCut(now time.Duration, s sample) {
 		p.cut(now, d.stretch)
 		p.dip.helped = d.helped || d.lessened()
 	case queued && s.delay > d.opening+p.shortQueue():
-		p.cut(now, d.stretch)
+		p.delayHasGrown(now, s)
 	case queued && s.delay == d.least && s.delay < d.opening-steadyDelay || s.delay < d.opening-p.shortQueue(): // the queue is draining
-		d.stretch = sample{}
+		d.stretch, d.vain = sample{}, nil
 	case queued && d.least > d.delay+2*steadyDelay+p.jitter.size: // the cut has only stopped its growth
-		p.cut(now, d.stretch)
+		p.delayHasGrown(now, s)
 	case loss > lossMargin && d.stretch.arriving < longestStretch && d.stretch.packets() < stretchPackets:
 	default:
 		p.usual.loss = max(0, min(loss, p.mostLoss()))

@@ -51,6 +51,7 @@ type Pacer struct {
 	trip    trip
 	jitter  jitter
 	passage passage
+	creep   creep
 	dip     *dip // nil unless a cut is being judged
 
 	limit        float64
@@ -158,6 +159,7 @@ func (p *Pacer) Queued(now time.Duration) bool { return now < p.queuedUntil || p
 
 // Observe takes the other side's reports, in order.
 func (p *Pacer) Observe(now time.Duration, r Report) {
+	p.usual.delay.lift(p.creep.advance(now))
 	p.usual.delay.note(now, r.Delay, delayMemory)
 	p.trip.note(now, r, p.usual.delay.least)
 	p.widen(now, r)

@@ -81,3 +81,5 @@ func (f *floor) note(now, value, span time.Duration) {
 	}
 	f.least, f.next = min(f.least, value), min(f.next, value)
 }
+
+func (f *floor) lift(by time.Duration) { f.least, f.next = f.least+by, f.next+by }
