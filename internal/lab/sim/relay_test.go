@@ -241,3 +241,22 @@ func TestLeaderFeedsItsNeighboursItselfButInASurge(t *testing.T) {
 		s.expect(len(passed.caught) > 0, "in a surge the neighbours share a relay")
 	}, func(w *weather) { w.limits.SurgeRate = 50 << 10 })
 }
+
+// A delay that has lasted passes for that voter's round trip, so that its answers are never tardy, while its neighbour's are.
+func TestAVoterThatHasLongBeenSlowDoesNotReplaceATardyRelay(t *testing.T) {
+	story(t, 6, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 40 * ms })
+		s.load(20 * ms)
+		for range 30 {
+			s.lengthen(20*ms, nodes(6))
+			s.runFor(100 * ms)
+		}
+		s.runFor(12 * time.Second)
+		passed := s.record(sentBy(6), relayed)
+		for range 150 {
+			s.pause(s.machine(3), 15*ms)
+			s.runFor(23 * ms)
+		}
+		s.expect(len(passed.caught) == 0, "n6 has relayed %d messages", len(passed.caught))
+	})
+}

@@ -127,29 +127,51 @@ func runWithShapes(seed uint64, trace io.Writer) Result {
 		for size := 1 + r.IntN((voters-1)/2); slow.size() < size; {
 			slow |= setOf(s.pick(s.all &^ slow))
 		}
-		share, ways, alike := oneOf(r, 1, 1, 0.8, 0.5), oneOf(r, "out", "in", "both"), s.chance(0.6)
-		var delay shape
-		var climb, longest time.Duration
-		for id := range slow.ids() {
-			if delay == nil || !alike {
-				delay, climb = s.drawShape()
-				longest = max(longest, climb)
-			}
-			var others set
-			for other := range (s.all &^ slow).ids() {
-				if !s.chance(share) {
-					continue
-				}
-				if others |= setOf(other); ways != "in" {
-					s.bend(id, other, delay)
-				}
-				if ways != "out" {
-					s.bend(other, id, delay)
-				}
-			}
-			s.logf("that is between %s and %v, %s", nameOf(id), others, ways)
+		s.timeCalls(s.all&^slow, s.bendLinksOf(slow))
+	}))
+}
+
+// bendLinksOf delays some or all links between the slow nodes and the others. It returns for how long that is worth watching.
+func (s *stage) bendLinksOf(slow set) time.Duration {
+	share, ways, alike := oneOf(s.random, 1, 1, 0.8, 0.5), oneOf(s.random, "out", "in", "both"), s.chance(0.6)
+	var delay shape
+	var climb, longest time.Duration
+	for id := range slow.ids() {
+		if delay == nil || !alike {
+			delay, climb = s.drawShape()
+			longest = max(longest, climb)
 		}
-		s.timeCalls(s.all&^slow, min(longest, 8*time.Second)+4*time.Second)
+		var others set
+		for other := range (s.all &^ slow).ids() {
+			if !s.chance(share) {
+				continue
+			}
+			if others |= setOf(other); ways != "in" {
+				s.bend(id, other, delay)
+			}
+			if ways != "out" {
+				s.bend(other, id, delay)
+			}
+		}
+		s.logf("that is between %s and %v, %s", nameOf(id), others, ways)
+	}
+	return min(longest, 8*time.Second) + 4*time.Second
+}
+
+func TestRandomShapesOfDelayAtRelays(t *testing.T) { playSome(t, 3, runWithShapesAtRelays) }
+
+// runWithShapesAtRelays delays two of six voters, so that every commit needs the others, whose entries those two may relay.
+// The leader may be one of them, and its successor then meets links that are slow already.
+func runWithShapesAtRelays(seed uint64, trace io.Writer) Result {
+	s := newStage(6, rand.New(rand.NewPCG(seed, 4)), trace, func(w *weather) { w.machines = 6 })
+	s.free = true
+	oneWay := oneOf(s.random, 20*ms, 40*ms, 90*ms)
+	place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return oneWay })
+	return s.result(catch(func() {
+		s.leaderUnderLoad(2500 * ms)
+		slow := setOf(s.pick(s.all))
+		slow |= setOf(s.pick(s.all &^ slow))
+		s.timeCalls(s.all&^slow, s.bendLinksOf(slow))
 	}))
 }
 

@@ -32,12 +32,12 @@ func (r *replicator) timeAnswer(p *progress, round uint64) {
 	if round <= p.echoed {
 		return
 	}
-	for _, beat := range r.beats {
-		if p.echoed < beat.round && beat.round <= round {
-			late := min(max(0, r.clock.since(beat.at)-p.link.roundTrip), mostTardiness)
-			p.tardiness += (late - p.tardiness) / tardinessBeats
-			break
-		}
+	i := slices.IndexFunc(r.beats[:], func(beat sentBeat) bool { return beat.round <= round })
+	if i < 0 { // it is older than all of them
+		p.answerTook = r.clock.since(r.beats[len(r.beats)-1].at)
+	} else if p.echoed < r.beats[i].round {
+		p.answerTook = r.clock.since(r.beats[i].at)
+		p.tardiness += (min(max(0, p.answerTook-p.link.roundTrip), mostTardiness) - p.tardiness) / tardinessBeats
 	}
 	p.echoed = round
 }
@@ -85,11 +85,11 @@ func (r *replicator) canRelay(p *progress) bool {
 	return p.refusal == NotRefused && r.present(p) && !r.slowerThanNeighbour(p)
 }
 
-// slowerThanNeighbour tells whether a follower's acks come much later than usual, and a neighbour's do not. A full pipe
-// delays them alike. Only new messages take another way, so nothing is sent twice.
+// slowerThanNeighbour tells whether a follower answers heartbeats much later than a neighbour does, however that has come about.
+// A full pipe delays them alike. Only new messages take another way, so nothing is sent twice.
 func (r *replicator) slowerThanNeighbour(p *progress) bool {
 	return slices.ContainsFunc(p.region, func(q *progress) bool {
-		return p.link.longerBack() > q.link.longerBack()+r.silence() && q.refusal == NotRefused && r.present(q)
+		return q.answerTook > 0 && p.answerTook > q.answerTook+r.silence() && q.refusal == NotRefused && r.present(q)
 	})
 }
 
