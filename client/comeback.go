@@ -13,7 +13,7 @@ func (w *network) checkComeback(n *node, now time.Duration) bool {
 	switch {
 	// After an outage no node is ahead of another. And a backlog shows that the entry node does not serve the client either: most
 	// likely the path is full, and a write costs it least at a near node.
-	case n == entry || led == 0 || w.client.writer.behind.Load():
+	case n == entry || led == 0 || w.client.writer.behind.Load() && (entry == nil || muchNearer(n, entry)):
 		was := n.away()
 		n.awayAt = 0
 		return was

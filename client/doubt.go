@@ -107,7 +107,7 @@ func (l *link) awaited() bool {
 	defer l.mu.Unlock()
 	for _, call := range l.calls {
 		switch call.waiter.(type) {
-		case ignored, probeCall:
+		case ignored, probeCall, *timing:
 		default:
 			if !call.patient {
 				return true

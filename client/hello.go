@@ -12,7 +12,7 @@ const greetEvery = time.Minute
 
 // greet tells the node what it should know of this client. It is the link's first call.
 func (l *link) greet() {
-	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Rivals: !l.node.trusted, Clock: l.node.client.ownClock()}
+	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Trip: true, Rivals: !l.node.trusted, Clock: l.node.client.ownClock()}
 	_, _ = l.send(protocol.KindHello, protocol.JSON(hello), openCall{waiter: greeting{l}})
 }
 

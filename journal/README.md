@@ -209,6 +209,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A manual that is run](decisions/tested-manual.md) | A test runs the manual's own shell blocks, and checks that its commands, flags and links exist. |
 | [Jobs of CI](decisions/ci-jobs.md) | Each job gets cores of its own and runs whatever the others do, and each known late write has a ceiling. |
 | [CI on a slow host](decisions/ci-on-a-slow-host.md) | Timed jobs run before any bulk work and keep their limits, and no library is compiled twice for releases. |
+| [A queue excuses no slow way](decisions/the-bare-way.md) | how a client, a leader and a link tell a delay that creeps from a queue |
 | [A leader is judged by its answers](decisions/judged-by-answers.md) | one rule for delay of any shape, the five that it replaces, and why the death watch stays |
 | [One progress timer](decisions/one-progress-timer.md) | why it did not replace the rules that judge a leader |
 

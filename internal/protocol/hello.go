@@ -12,6 +12,8 @@ type Hello struct {
 	Extras bool `json:"extras,omitempty"`
 	// Crowding asks to be told in each Pulse if the node's link to its leader is full.
 	Crowding bool `json:"crowding,omitempty"`
+	// Trip asks to be told in each Pulse how long the node's round trip to a distant leader now is.
+	Trip bool `json:"trip,omitempty"`
 	// Rivals asks for the proof of each conflict that one entry can show.
 	Rivals bool `json:"rivals,omitempty"`
 	// Clock is the time on the client's machine, or 0. A client that stays connected repeats the call every minute.

@@ -56,6 +56,9 @@ type Pulse struct {
 	Settled entry.Time
 	// Disputed is a time that members' clocks have reached, though the voters' have fallen back. It is normally 0, and comes only with Settled.
 	Disputed entry.Time
+	// Trip is what the latest packets have taken between the node and its leader, there and back, in whole milliseconds. It is 0 on
+	// a short link, and unless the client has asked.
+	Trip time.Duration
 }
 
 // The flags with which a Pulse may end.
@@ -63,21 +66,32 @@ const (
 	pulseCrowded = 1 << iota
 	pulseSettled
 	pulseDisputed
+	pulseTrip
 )
+
+// longestPulseTrip keeps a trip within a time.Duration.
+const longestPulseTrip = time.Hour
 
 // Append appends the reply.
 func (p *Pulse) Append(b []byte) []byte {
-	var flags byte
-	if b = entry.AppendTime(p.append(b), p.Time); p.Crowded {
-		flags = pulseCrowded
+	b = append(entry.AppendTime(p.append(b), p.Time), 0)
+	flags := len(b) - 1
+	if p.Crowded {
+		b[flags] |= pulseCrowded
 	}
-	switch {
-	case p.Settled != 0 && p.Disputed != 0:
-		return entry.AppendTime(entry.AppendTime(append(b, flags|pulseSettled|pulseDisputed), p.Settled), p.Disputed)
-	case p.Settled != 0:
-		return entry.AppendTime(append(b, flags|pulseSettled), p.Settled)
-	case p.Crowded:
-		return append(b, flags)
+	if p.Settled != 0 {
+		b[flags] |= pulseSettled
+		if b = entry.AppendTime(b, p.Settled); p.Disputed != 0 {
+			b[flags] |= pulseDisputed
+			b = entry.AppendTime(b, p.Disputed)
+		}
+	}
+	if p.Trip >= time.Millisecond {
+		b[flags] |= pulseTrip
+		b = entry.AppendUint(b, uint64(min(p.Trip, longestPulseTrip).Milliseconds()))
+	}
+	if b[flags] == 0 {
+		return b[:flags]
 	}
 	return b
 }
@@ -87,13 +101,16 @@ func ParsePulse(b []byte) (Pulse, error) {
 	r := entry.NewReader(b)
 	p := Pulse{Outlook: readOutlook(&r), Time: r.Time()}
 	if r.Len() > 0 {
-		flags := r.Below(2 * pulseDisputed)
+		flags := r.Below(2 * pulseTrip)
 		if p.Crowded = flags&pulseCrowded != 0; flags&pulseSettled != 0 {
 			if p.Settled = r.Time(); flags&pulseDisputed != 0 {
 				p.Disputed = r.Time()
 			}
 		}
-		if flags == 0 || flags&pulseSettled != 0 && p.Settled == 0 || flags&pulseDisputed != 0 && p.Disputed == 0 {
+		if flags&pulseTrip != 0 {
+			p.Trip = time.Duration(r.Below(uint64(longestPulseTrip.Milliseconds())+1)) * time.Millisecond
+		}
+		if flags == 0 || flags&pulseSettled != 0 && p.Settled == 0 || flags&pulseDisputed != 0 && p.Disputed == 0 || flags&pulseTrip != 0 && p.Trip == 0 {
 			r.Failf("it spells out a field that is zero")
 		}
 	}

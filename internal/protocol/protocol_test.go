@@ -55,7 +55,7 @@ var formats = []struct {
 	{&EventsReply{EntriesReply: EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Proof: hashes, Certificate: certificate}, Keys: []uint32{2}}, reparse(ParseEventsReply)},
 	{&EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Positions: []uint64{4}, Proof: hashes, Certificate: certificate}, reparse(ParseEntriesReply)},
 	{&Watch{outlook, time.Second}, reparse(ParseWatch)},
-	{&Pulse{outlook, 99, false, 0, 0}, reparse(ParsePulse)},
+	{&Pulse{Outlook: outlook, Time: 99}, reparse(ParsePulse)},
 	{&Failure{CodeUnavailable, "why", DetailMending}, reparse(byValue(ParseFailure))},
 	{certificate, reparse(byValue(ParseCertificate))},
 	{&List{fresh, 'h', "bank1", 'b', []byte("k"), 10}, reparse(ParseList)},
@@ -122,7 +122,8 @@ func FuzzReview(f *testing.F) {
 }
 
 func TestAPulseKeepsWhatItsFlagsAdd(t *testing.T) {
-	for _, sent := range []Pulse{{Crowded: true}, {Settled: 7}, {Settled: 7, Disputed: 120}, {Crowded: true, Settled: 7, Disputed: 120}} {
+	for _, sent := range []Pulse{{Crowded: true}, {Settled: 7}, {Settled: 7, Disputed: 120}, {Crowded: true, Settled: 7, Disputed: 120},
+		{Trip: time.Second}, {Crowded: true, Settled: 7, Disputed: 120, Trip: time.Hour}} {
 		sent.Outlook, sent.Time = outlook, 99
 		if got, err := ParsePulse(sent.Append(nil)); err != nil || got != sent {
 			t.Errorf("%+v is parsed as %+v: %v", sent, got, err)

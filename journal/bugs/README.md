@@ -114,6 +114,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [No datagrams passed to a machine's second address](links/second-address-gets-no-datagrams.md)
 - [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
 - [A slow relay was kept](links/slow-relay-kept.md)
+- [A delay that grew gradually passed for a queue, or for the usual round trip](links/creep-passes-for-a-queue.md)
 - [Two relays in a row missed a needed voter](links/two-relays-miss-a-needed-voter.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)

@@ -63,7 +63,7 @@ With two of six voters slow, the complaint of each other voter is needed. In the
 No second trial was allowed past the onset. So a voter whose last ballast arrived in time may now try again, and its other links count as slower only by over a quarter of the leader's delay.
 `TestATrialThatHasPassedInVainIsMadeAgain` fails without the first change.
 
-The two late writes of the third run were not traced, and are the known issue `late-under-creep`. No trial was made, and other writes went on, so probably a quorum was still quick, and their client stayed with a node whose own link to the leader was slow.
+The two late writes of the third run were not traced. Later runs showed that the leader can [make a slow voter a relay](the-bare-way.md).
 
 With five voters at 500 writes a second, `lossy`, `policed` and `reroute` each kept every promise in one run. Two runs of `narrow` had no election, and worst waits of 2.27 and 0.71 s, against 1.54 s in one run of the earlier code.
 

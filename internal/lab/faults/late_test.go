@@ -55,9 +55,6 @@ func lateCases() []lateCase {
 		{issue: "slow-links", worst: 20 * second, config: Config{
 			Config: load.Config{Seed: 430028, Rate: 3000, Regions: 80 * time.Millisecond}, Scenario: "mixed", Voters: 5, Duration: 150 * second,
 		}},
-		{issue: "late-under-creep", worst: 10 * second, config: Config{
-			Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6,
-		}},
 		// On 12 cores.
 		{issue: "backlog-beside-wiped-nodes", worst: 10 * second, config: Config{
 			Config: load.Config{Seed: 9, Rate: 1000, Batch: 8}, Scenario: "mixed", Voters: 12, Duration: 90 * second, Map: threeRegions(),
@@ -81,15 +78,31 @@ func TestLateWrites(t *testing.T) {
 	}
 }
 
-func (c lateCase) play(t *testing.T) {
+// These were known issues, and must now keep every promise.
+func TestLateWritesStayFixed(t *testing.T) {
+	if !*lateWrites {
+		t.Skip("it needs -faults.late")
+	}
+	for name, config := range map[string]Config{
+		"creep": {Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if report, dir := playLate(t, config); len(report.Violations) > 0 || len(report.Faults) == 0 {
+				t.Errorf("the run broke %v, or did nothing", report.Broken())
+				showLogs(t, dir)
+			}
+		})
+	}
+}
+
+func playLate(t *testing.T, config Config) (_ *check.Report, dir string) {
 	self, err := os.Executable()
-	if err == nil && c.config.Map != nil {
+	if err == nil && config.Map != nil {
 		err = regions.Available()
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := c.config
 	config.Batch, config.Sessions = cmp.Or(config.Batch, 1), 8
 	config.Duration, config.Outage = cmp.Or(config.Duration, time.Minute), cmp.Or(config.Outage, DefaultOutage)
 	config.Dir, config.Progress, config.NodeCommand = t.TempDir(), t.Output(), []string{self, "node"}
@@ -98,16 +111,21 @@ func (c lateCase) play(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Log(report)
-	known.Bug(t, c.issue, func() error { return c.judge(report, stalledEntry(t, config.Dir)) })
+	return report, config.Dir
+}
+
+func (c lateCase) play(t *testing.T) {
+	report, dir := playLate(t, c.config)
+	known.Bug(t, c.issue, func() error { return c.judge(report, stalledEntry(t, dir)) })
 
 	// That issue has been seen only without datagrams. But where cores are not idle, a leader can also lose its place by starving.
-	if elections := narrowElections(report); len(elections) > 0 && *idleCores && !config.Map.NoDatagrams {
+	if elections := narrowElections(report); len(elections) > 0 && *idleCores && !c.config.Map.NoDatagrams {
 		t.Errorf("though datagrams passed, %v", elections)
 	} else if len(elections) > 0 {
 		known.Bug(t, "narrow-pipe-costs-election", func() error { return known.Symptom("%v", elections) })
 	}
 	if t.Failed() {
-		showLogs(t, config.Dir)
+		showLogs(t, dir)
 	}
 }
 

@@ -28,6 +28,8 @@ type Pace struct {
 	Limit     int  // as in Path
 	Crowded   bool // its path has lately been full, in either direction
 	Datagrams bool // some have passed
+	// Trip is what the latest packets have taken, there and back, however many others were lost or wait to leave.
+	Trip time.Duration
 	// Trickled grows by the bytes of each frame that has yet to arrive whole, on the link's first connection.
 	Trickled uint64
 }
@@ -35,7 +37,7 @@ type Pace struct {
 // Pace returns that of the link to a node.
 func (m *Mesh) Pace(to string) Pace {
 	if l := m.linkTo(to); l != nil {
-		return Pace{Limit: l.limit(), Crowded: l.braid.Crowded(), Datagrams: l.braid.Mailed(), Trickled: l.conn.PieceBytes()}
+		return Pace{Limit: l.limit(), Crowded: l.braid.Crowded(), Datagrams: l.braid.Mailed(), Trip: l.braid.Trip(), Trickled: l.conn.PieceBytes()}
 	}
 	return Pace{}
 }

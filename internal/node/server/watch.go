@@ -61,9 +61,12 @@ func (s *Server) followOutlook(ctx context.Context) {
 
 func (c *session) pulse() *protocol.Pulse {
 	pulse, hello := &protocol.Pulse{Outlook: c.outlook.Load().Outlook, Time: c.Pipeline.Time()}, c.hello.Load()
-	if hello != nil && hello.Crowding {
+	if hello != nil && (hello.Crowding || hello.Trip) {
 		pace := c.Pipeline.Mesh.Pace(pulse.Leader)
-		pulse.Crowded = pace.Crowded && pace.Datagrams // on strands, a stall beyond a proxy looks the same
+		pulse.Crowded = hello.Crowding && pace.Crowded && pace.Datagrams // on strands, a stall beyond a proxy looks the same
+		if hello.Trip {
+			pulse.Trip = pace.Trip
+		}
 	}
 	if hello != nil && hello.Extras {
 		pulse.Settled, pulse.Disputed = c.Pipeline.State.Settled(), c.Pipeline.Disputed()

@@ -61,6 +61,7 @@ type Braid struct {
 	news        atomic.Bool            // shards have come since the last report left
 	wanted      atomic.Int64
 	limit       atomic.Int64
+	trip        atomic.Int64
 	adopted     atomic.Pointer[Braid] // until the sender takes it
 	yields      atomic.Bool
 	crowded     atomic.Bool
@@ -204,6 +205,9 @@ func (b *Braid) Wanted() int {
 
 // Limit returns the rate limit, in bytes a second with parity and headers.
 func (b *Braid) Limit() int { return int(b.limit.Load()) }
+
+// Trip returns how long the last report, and the packets that it tells of, have taken together. It is zero before the first.
+func (b *Braid) Trip() time.Duration { return time.Duration(b.trip.Load()) }
 
 // Adopt takes over what a busier braid has found out about the same path. One that gives way does not rise to its limit.
 func (b *Braid) Adopt(other *Braid) { b.adopted.Store(other) }

@@ -289,6 +289,7 @@ func (s *sender) observe(now time.Duration, r *report) {
 		return
 	}
 	if r.delay != noDelay {
+		s.braid.trip.Store(int64(r.delay + now - r.stamp))               // the clocks' offset cancels out
 		lossless := s.carrier == s.dealer && now >= s.dealer.losingUntil // a strand that stalls beyond a proxy says nothing of the width
 		s.pacer.Observe(now, pace.Report{Lossless: lossless, Stamp: r.stamp, Echo: r.echo, Delay: r.delay, FullDelay: r.fullDelay, Received: r.received})
 	}
