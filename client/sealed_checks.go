@@ -157,7 +157,7 @@ func (k *actionKeys) vet(view sealing.View, e *trade.Event, state checkedState) 
 			continue
 		}
 		payee := credit.Beneficiary
-		if err := sealing.Customer.Check(payee.Customer); err != nil && e.Op == trade.OpPresent && trade.IsSealed(saved.ID) {
+		if err := sealing.Customer.Check(payee.Customer); err != nil && payee.Customer != "" && e.Op == trade.OpPresent && trade.IsSealed(saved.ID) {
 			return errorf(WrongCall, trade.RuleMalformed, "credit %s could never pay for the sealed bill %s, since %v", credit.ID, b.ID, err)
 		}
 		if e.Op != trade.OpReimburse && b.Holder.Customer != "" && b.Holder.Customer != payee.Customer && (readable || !sealing.IsStandIn(b.Holder.Customer)) {

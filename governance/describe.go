@@ -111,7 +111,13 @@ func (a Action) Describe() []string {
 }
 
 // Describe says what a valid charter sets up, one step a line.
-func (c *Charter) Describe() []string { return c.action(NodeChange{Add: c.Nodes}).Describe() }
+func (c *Charter) Describe() []string {
+	privacy := "let every member read each bill and credit, until its issuer turns sealing on"
+	if c.Sealed {
+		privacy = "take only sealed bills and credits, for which each member runs 'tidewater member seal' once the ledger commits"
+	}
+	return append(c.action(NodeChange{Add: c.Nodes}).Describe(), privacy)
+}
 
 // Consequences says what would be different if a roster became after, beyond the action's own steps.
 func (r *Roster) Consequences(after *Roster) []string {

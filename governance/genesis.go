@@ -24,6 +24,8 @@ type Charter struct {
 	Rules     Rules           `json:"rules"`
 	// ApplyVersion is the version of apply that the ledger begins with. Without it, that is version 1.
 	ApplyVersion int `json:"apply_version,omitempty"`
+	// Sealed says that the ledger takes no bill or credit in the clear. Without it, each issuer decides for itself.
+	Sealed bool `json:"sealed,omitempty"`
 }
 
 // Message returns what each founder signs with its governance key.
@@ -55,7 +57,10 @@ func (c *Charter) roster() (*Roster, error) {
 	if c.ApplyVersion < 0 || c.ApplyVersion >= 1<<53 { // a verifier in JavaScript reads it as a double
 		return nil, fmt.Errorf("there is no version %d of apply", c.ApplyVersion)
 	}
-	r := &Roster{ApplyVersion: max(1, c.ApplyVersion), Rules: Rules{}, index: map[string]int{}}
+	r := &Roster{ApplyVersion: max(1, c.ApplyVersion), Sealed: c.Sealed, Rules: Rules{}, index: map[string]int{}}
+	if c.Sealed && !r.Has(Sealing) {
+		return nil, fmt.Errorf("a sealed ledger begins with version %d of apply, or a later one", Sealing.Version())
+	}
 	if err := r.change(c.action(NodeChange{})); err != nil {
 		return nil, err
 	}

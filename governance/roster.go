@@ -58,6 +58,7 @@ func (r *Roster) Links(get func(key []byte) ([]byte, error)) (links []entry.Link
 type Roster struct {
 	Ledger       entry.ID `json:"ledger"`
 	ApplyVersion int      `json:"apply_version"`
+	Sealed       bool     `json:"sealed,omitempty"` // as the charter says
 	// Epoch counts changes of the rules or the membership, and from version 2 of apply the drops of code
 	// versions and platform keys. A proposal is open only in its own epoch.
 	Epoch uint64 `json:"epoch"`

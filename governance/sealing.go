@@ -41,6 +41,11 @@ func (r *Roster) SealingOf(name string) Published {
 	return Published{}
 }
 
+// SealsNumbers tells whether an issuer's new bills and credits must be sealed. On a sealed ledger that holds even before it has a number key.
+func (r *Roster) SealsNumbers(issuer string) bool {
+	return r.Sealed || r.SealingOf(issuer).NumberKey != nil
+}
+
 // PublishKeys returns the write that replaces a member's reading key, its number key or both.
 func PublishKeys(ref string, keys SealingKeys) entry.Write {
 	return newWrite(OpPublishKeys, "", ref, keys)

@@ -192,6 +192,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [One meaning for each word, and smaller types](decisions/words-and-types.md) | The meaning that users see keeps a word. Jobs of `Client` and `Core` get types with narrow interfaces. |
 | [The other interfaces, timed](decisions/other-interfaces.md) | Every interface beside 0.3.0. The feed was the worst, and now reads ahead of its handler. Then the commands' start, reads, an idle node, and votes beside a silent node. |
 | [A bulk issue's receipts](decisions/receipts-in-rounds.md) | A folder takes one change at a time, so a round of files is synced apart and linked into place. |
+| [Sealed by default](decisions/sealed-by-default.md) | The charter says that no document is clear, and each member still makes its own keys. |
 | [An image and a chart](decisions/image-and-chart.md) | The image has no shell, so the chart has a mode that gives the same volumes to one. |
 | [The feed's cursor](decisions/feed.md) | A cursor names its ledger, and moves only on evidence that the events were handled. |
 | [The book, search, and the states in a feed](decisions/the-book.md) | The client follows each document with the rules, and keeps the result in one SQLite file with checksums, whose blocks a search scans. |

@@ -85,7 +85,7 @@ func (s *step) certify(b *Bill) error {
 		return rules.NotNow(RuleFutureVersion, "the claim is about version %d: %s", c.Version, b.Summary())
 	case c.Version < b.Version:
 		return b.refuse(RuleConflict, fmt.Sprintf("the claim is about version %d, which is past", c.Version))
-	case c.Version == 0 && !IsSealed(b.ID) && s.numberKeyOf(b.ID) != nil:
+	case c.Version == 0 && !IsSealed(b.ID) && s.sealsNumber(b.ID):
 		return rules.Refuse(RuleSealsNumbers, "%s seals its numbers, so nobody can certify that one was never issued", Issuer(b.ID))
 	case *c != b.Claim():
 		return b.refuse(RuleWrongState, "the claim differs from the bill in its state, its parties or its commitment")

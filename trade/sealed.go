@@ -112,8 +112,8 @@ func (s *step) checkNumbering(id string, label Label) error {
 	case s.saved:
 	case IsSealed(id) && !bytes.Equal(label.NumberKey, key):
 		return rules.NotNow(governance.RuleNumberKey, "%s is sealed under a number key that is not the present one of %s", id, Issuer(id))
-	case !IsSealed(id) && key != nil: // These bytes can never be saved, but the same call may have been, by a client that sealed it.
-		return rules.NotNow(RuleSealsNumbers, "%s has published a number key, so each new number of its must be sealed: use a profile that has its seeds", Issuer(id))
+	case !IsSealed(id) && s.sealsNumber(id): // These bytes can never be saved, but the same call may have been, by a client that sealed it.
+		return rules.NotNow(RuleSealsNumbers, "each new number of %s must be sealed: use a profile that has its seeds, which 'tidewater member seal' makes", Issuer(id))
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func (s *step) checkFiledNumbers(filed *Event) (denial error) {
 	check := func(kind Kind, id string, mayBeNew bool) {
 		switch {
 		case id == "" || IsSealed(id) || s.rows.Get(s.key(kind, id)) != nil:
-		case mayBeNew && s.numberKeyOf(id) == nil:
+		case mayBeNew && !s.sealsNumber(id):
 		case mayBeNew:
 			denial = worse(denial, s.checkNumbering(id, Label{}))
 		default:
@@ -154,6 +154,10 @@ func (s *step) numberKeyOf(id string) []byte {
 		return nil
 	}
 	return s.roster.SealingOf(Issuer(id)).NumberKey
+}
+
+func (s *step) sealsNumber(id string) bool {
+	return s.has(governance.Sealing) && s.roster.SealsNumbers(Issuer(id))
 }
 
 // spelledAlike tells whether customers are spelled alike in two documents.

@@ -30,8 +30,9 @@ const (
 func (a *app) demoCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "demo", Short: "Play a whole story on a throwaway network, in a few seconds", Args: cobra.NoArgs}
 	keep := cmd.Flags().String("keep", "", "leave the network and the receipts in this new `folder`")
+	inClear := clearFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		d := &demo{dir: *keep, say: func(format string, args ...any) { fmt.Printf(format+"\n", args...) }}
+		d := &demo{dir: *keep, sealed: !*inClear, say: func(format string, args ...any) { fmt.Printf(format+"\n", args...) }}
 		if a.json {
 			d.say = progress
 		}
@@ -56,6 +57,7 @@ func (a *app) demoCommand() *cobra.Command {
 // demo is the story's state. Every claim that it prints is checked, and a false one ends it.
 type demo struct {
 	dir      string
+	sealed   bool
 	say      func(format string, args ...any)
 	network  *localnet.Network
 	clients  map[string]*client.Client
@@ -63,7 +65,7 @@ type demo struct {
 }
 
 func (d *demo) play(ctx context.Context) (err error) {
-	if d.network, err = localnet.Create(d.dir, localnet.Options{}); err != nil {
+	if d.network, err = localnet.Create(d.dir, localnet.Options{Sealed: d.sealed}); err != nil {
 		return err
 	}
 	d.clients = map[string]*client.Client{}
@@ -124,9 +126,28 @@ func (d *demo) trade(ctx context.Context) error {
 	_, err = d.clients["bank1"].Transfer(ctx, demoBillID, trade.Party{Member: "bank3"})
 	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Position > 0 {
 		d.say("   bank1 tries to sell it a second time, and cannot: %s.", failure.Reason)
-		return nil
+		return d.pry(ctx)
 	}
 	return errors.Join(errors.New("no rule stopped a second sale of the bill"), err)
+}
+
+// pry has a rival look for the bill's number in the whole ledger.
+func (d *demo) pry(ctx context.Context) error {
+	if !d.sealed {
+		return nil
+	}
+	_, number, _ := strings.Cut(demoBillID, "/")
+	for next := uint64(0); next <= d.clients["bank1"].Position(); {
+		span, err := d.clients["bank3"].Entries(ctx, client.Query{From: next, Wait: time.Second})
+		if err != nil {
+			return err
+		}
+		if next = span.Next; slices.ContainsFunc(span.Entries, func(e client.Entry) bool { return bytes.Contains(e.Bytes, []byte(number)) }) {
+			return errors.New("a rival can read the bill's number")
+		}
+	}
+	d.say("   bank3 is no party to it yet. It reads every entry, and cannot find the bill's number.")
+	return nil
 }
 
 func (d *demo) crash(ctx context.Context) error {

@@ -25,7 +25,8 @@ func (a *app) foundCommand() *cobra.Command {
   2. anyone:        tidewater found charter CARD...
   3. each founder:  tidewater found sign charter.json --as PROFILE
   4. anyone:        tidewater found genesis charter.json SIGNATURE...
-  5. each founder:  tidewater found install genesis.json --as PROFILE --node FOLDER; tidewater node run FOLDER`,
+  5. each founder:  tidewater found install genesis.json --as PROFILE --node FOLDER; tidewater node run FOLDER
+  6. each founder:  tidewater member seal --as PROFILE`,
 	}
 	cmd.AddCommand(a.charterCommand(), a.signCharterCommand(), a.genesisCommand(), a.installCommand())
 	return cmd
@@ -41,6 +42,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 	}
 	name := cmd.Flags().String("name", "tidewater", "the ledger's name")
 	out := cmd.Flags().String("out", "charter.json", "the `file` to write")
+	inClear := clearFlag(cmd)
 	rule, checkProtection := addRuleFlags(cmd), addUnprotectedFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		rules := governance.DefaultRules()
@@ -59,6 +61,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 		if err != nil {
 			return err
 		}
+		charter.Sealed = !*inClear
 		if err := checkProtection(charter); err != nil {
 			return err
 		}
@@ -68,6 +71,12 @@ action. For different rules, or more platform keys, edit the file before anyone 
 		return a.printCharter(charter, *out, "Send it to every founder, for 'tidewater found sign'.")
 	}
 	return cmd
+}
+
+// clearFlag is off, since a rival could read a member's whole book. A clear ledger's clients take less processor time, and a benchmark
+// of the voters alone needs one. See journal/decisions/sealed-by-default.md.
+func clearFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("clear", false, "found a ledger on which every member can read each bill and credit, until its issuer turns sealing on")
 }
 
 // addUnprotectedFlag returns a check that refuses a charter whose voters bear no dishonest member, unless the flag is given.
@@ -190,7 +199,8 @@ founding nodes may have gone. It is safe to repeat.`,
 				return err
 			}
 		}
-		return a.printf(map[string]any{"ledger": genesis.ID()}, "Installed the genesis of ledger %v.", genesis.ID())
+		return a.printf(map[string]any{"ledger": genesis.ID()}, "Installed the genesis of ledger %v.%s", genesis.ID(),
+			onlyIf(a.as != "" && genesis.Charter.Sealed, "\nIt is sealed. A member can issue or be given a bill or credit once it has run 'tidewater member seal'."))
 	}
 	return cmd
 }

@@ -33,9 +33,10 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 	dir := networkFlag(cmd)
 	cmd.Flags().IntVar(&options.Nodes, "nodes", upVoters, "voters in a new network; with fewer members than that, the default is the largest even number of them")
 	cmd.Flags().IntVar(&options.Members, "members", localnet.DefaultMembers, "members of a new network")
+	inClear := clearFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		open, isNew := localnet.Open, !localnet.Exists(*dir)
-		if isNew {
+		if options.Sealed = !*inClear; isNew {
 			if !cmd.Flags().Changed("nodes") {
 				options.Nodes = max(min(upVoters, options.Members-options.Members%2), governance.MinVoters)
 			}
@@ -54,6 +55,9 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 		}
 		if founded := len(network.Genesis.FirstSet().Voters); cmd.Flags().Changed("nodes") && options.Nodes != founded {
 			progress("%s was founded with %d nodes, and only a vote changes them: see 'tidewater node add --help'.", *dir, founded)
+		}
+		if *inClear && network.Genesis.Charter.Sealed {
+			return wrongCall("%s was founded as a sealed ledger, and stays one: for a clear one, name another --dir", *dir)
 		}
 		if !cmd.Flags().Changed("timeout") {
 			a.timeout = upTimeout

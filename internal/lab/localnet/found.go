@@ -81,7 +81,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	if err != nil {
 		return err
 	}
-	charter.ApplyVersion = cmp.Or(n.options.Apply, charter.ApplyVersion)
+	charter.ApplyVersion, charter.Sealed = cmp.Or(n.options.Apply, charter.ApplyVersion), n.options.Sealed
 	signatures := make([]founding.Signature, len(members))
 	if err := inParallel(len(members), func(i int) error {
 		founder, err := client.LoadProfile(n.Profile(members[i].Name))

@@ -38,6 +38,8 @@ type Options struct {
 	Members, Nodes int
 	// Apply, unless 0, is the version of apply with which the ledger begins.
 	Apply int
+	// Sealed founds a sealed ledger. Up then turns sealing on for the founders.
+	Sealed bool
 	// Address gives the ledger's address for a new node, instead of a free loopback port.
 	Address func(node string) string
 	// Settings edits a new node's settings.

@@ -95,8 +95,28 @@ func (n *Network) Up(ctx context.Context) error {
 		// A linearizable read needs all that a write does: a leader with a certificate of its term, and a majority.
 		reading, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		_, err = c.Roster(reading, client.Read{})
+		roster, err := c.Roster(reading, client.Read{})
+		if err == nil && roster.Sealed {
+			err = n.sealFounders(ctx, roster)
+		}
 		return err
+	})
+}
+
+// sealFounders takes the last step of a sealed ledger's founding, for each founder that has yet to and still has its first keys.
+func (n *Network) sealFounders(ctx context.Context, roster *governance.Roster) error {
+	founders := n.Genesis.Charter.Members
+	return inParallel(len(founders), func(i int) error {
+		m, _ := roster.Member(founders[i].Name)
+		if m.Sealing != nil || m.GovernanceKey().Number != governance.FirstGovernanceKey {
+			return nil
+		}
+		c, err := n.Connect(m.Name)
+		if err != nil {
+			return fatal{err}
+		}
+		_, _, err = c.Seal(ctx, client.SealingChange{})
+		return errors.Join(err, c.Close())
 	})
 }
 

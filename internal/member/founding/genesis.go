@@ -22,7 +22,7 @@ var earlierReleases = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"}
 
 // NewCharter gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
 func NewCharter(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {
-	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules, ApplyVersion: governance.MaxApplyVersion}
+	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules, ApplyVersion: governance.MaxApplyVersion, Sealed: true}
 	for _, card := range cards {
 		switch {
 		case card.Member != nil:

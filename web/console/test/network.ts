@@ -24,7 +24,7 @@ export class Network {
 
   constructor(nodes: number) {
     try {
-      this.run("up", "--dir", this.path(), "--nodes", String(nodes));
+      this.run("up", "--dir", this.path(), "--nodes", String(nodes), "--clear"); // Tests of sealing turn it on for each member.
     } catch (error) {
       this.close();
       throw error;

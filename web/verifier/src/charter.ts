@@ -49,6 +49,7 @@ export const charterShape = object({
   codes: list(object({ version: string, apply: longInteger })),
   rules: map(ruleShape),
   apply_version: omittedIf((version) => version === 0, integer),
+  sealed: omittedIf((sealed) => !sealed, flag),
 });
 
 type Charter = ReturnType<typeof charterShape>;
@@ -66,6 +67,7 @@ const areDistinct = (texts: string[]) => new Set(texts).size === texts.length;
 /** Refuses a charter that no node would accept, such as one that a single member controls. */
 export function checkCharter(charter: Charter): void {
   const { members, auditors = [], nodes, platforms, codes, rules, apply_version = 1 } = charter;
+  insist(!charter.sealed || apply_version >= 6, "a sealed ledger begins with version 6 of apply, or a later one");
   insist(isName(charter.name), `${quote(charter.name)} is not a name`);
   insist(isBetween(3, members.length, maxMembers), `it has ${members.length} founders, and not 3 to ${maxMembers}`);
   insist(isBetween(3, nodes.length, maxVoters), `it has ${nodes.length} nodes, and not 3 to ${maxVoters}`);

@@ -44,7 +44,7 @@ export function check(receipt: string, more: Partial<Inputs> = {}): Proved {
 before(() => {
   execFileSync("go", ["build", "-o", path("tidewater"), "./cmd/tidewater"], { cwd: "../.." });
   cpSync("../../samples", folder, { recursive: true });
-  run("bank1", "up --dir net --nodes 3");
+  run("bank1", "up --clear --dir net --nodes 3");
   ledger = readGenesis(file("net/genesis.json")).ledger;
 });
 
