@@ -25,9 +25,9 @@ func TestASealedLedgerTakesNothingInTheClear(t *testing.T) {
 		bank2    0 credit honour bank2/PLANTED-3
 		bank2    0 bill show shipper9/PLANTED-1 => to bank1, under credit bank2/PLANTED-3
 		bank3    1 bill show shipper9/PLANTED-1
-		bank3    2 up --clear --dir $NET => stays one
 	`)
-	raw := trade.Event{Op: trade.OpIssueBill, Document: "shipper2/PLANTED-4", Ref: "r", Holder: party("bank1"), Commitment: [32]byte{1}}
+	d.shell("bank3", "tidewater up --clear --dir "+d.Dir+" 2>&1", 2, "stays one")
+	raw := trade.Event{Op: trade.OpIssueBill, Document: "shipper2/PLANTED-4", Holder: party("bank1"), Commitment: [32]byte{1}}
 	_, err := d.client("shipper2").Write(d.Context(), raw.Write())
 	d.wantNotNow("a clear issue that a program has built", err, trade.RuleSealsNumbers)
 	if feed := d.shell("bank3", "tidewater feed --all --json", 0, "honour"); strings.Contains(feed, "PLANTED") {
