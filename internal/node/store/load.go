@@ -153,13 +153,15 @@ func (l *loader) askRuns(lookups []lookup) error {
 // probe asks the next filters of every look-up in seeking. It moves those that one admits to reading, and answers those
 // that have no table left.
 func (l *loader) probe() {
-	l.touchFilters()
 	admitted := l.admitted[:0]
-	for i := range l.seeking {
-		k := &l.seeking[i]
-		for _, t := range k.tables {
-			admitted = append(admitted, t.filter.admits(k.hash))
+	for rest := l.seeking; len(rest) > 0; {
+		some := rest[:l.touchFilters(rest)]
+		for i := range some {
+			for _, t := range some[i].tables {
+				admitted = append(admitted, t.filter.admits(some[i].hash))
+			}
 		}
+		rest = rest[len(some):]
 	}
 	l.admitted = admitted
 	left := l.seeking[:0]
@@ -179,11 +181,16 @@ func (l *loader) probe() {
 	l.seeking = left
 }
 
-// touchFilters brings into the processor's cache what probe will read. Asked one by one, each filter costs a whole miss.
-func (l *loader) touchFilters() {
+// touchedSlots is about how many places in filters are fetched together. Each lies on another page of memory, and with
+// thousands the processor would have forgotten where the first ones are by the time that they are used.
+const touchedSlots = 192
+
+// touchFilters brings into the processor's cache what probe will read for the first few look-ups, and returns how many those are.
+// Asked one by one, each filter costs a whole miss.
+func (l *loader) touchFilters(lookups []lookup) (count int) {
 	slots := l.slots[:0]
-	for i := range l.seeking {
-		k := &l.seeking[i]
+	for ; count < len(lookups) && len(slots) < touchedSlots; count++ {
+		k := &lookups[count]
 		for _, t := range k.tables {
 			slots = t.filter.appendSlots(slots, k.hash)
 		}
@@ -191,6 +198,7 @@ func (l *loader) touchFilters() {
 	touch(slots)
 	clear(slots) // The tables may go.
 	l.slots = slots
+	return count
 }
 
 // read answers the look-ups in reading, or moves them back to seeking.
