@@ -215,7 +215,10 @@ func (l *loader) read() error {
 func (l *loader) plan(lookups []lookup) error {
 	l.requests = l.requests[:0]
 	used := 0
-	for _, k := range lookups {
+	for i, k := range lookups {
+		if i%bisectionsAtOnce == 0 && len(lookups) > 1 {
+			l.touchSeparators(lookups[i:min(len(lookups), i+bisectionsAtOnce)])
+		}
 		page, pages, err := k.table.find(l.keys[k.index])
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 )
@@ -45,6 +46,40 @@ func BenchmarkLoadInARush(b *testing.B) {
 				}))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*together), "ns/key")
+		})
+	}
+}
+
+// BenchmarkFindBlocks searches the separators of 16 GB of tables, which are too large for the processor's caches.
+func BenchmarkFindBlocks(b *testing.B) {
+	const blocks = 8192
+	tables := make([]*table, 512)
+	for i := range tables {
+		var w separatorWriter
+		for page := range blocks {
+			w.add(binary.BigEndian.AppendUint64([]byte("bshipper1/"), uint64(page)<<51|rand.Uint64()>>13)[:15], page, 1)
+		}
+		tables[i] = &table{tableInfo: tableInfo{pages: blocks}}
+		tables[i].separators, _ = parseSeparators(w.appendTo(nil))
+	}
+	for _, tried := range []bool{false, true} {
+		b.Run(fmt.Sprint("tried out=", tried), func(b *testing.B) {
+			l, lookups := &loader{keys: make([][]byte, bisectionsAtOnce)}, make([]lookup, bisectionsAtOnce)
+			for b.Loop() {
+				for i := range lookups {
+					l.keys[i] = binary.BigEndian.AppendUint64(append(l.keys[i][:0], "bshipper1/"...), rand.Uint64())
+					lookups[i] = lookup{index: i, table: tables[rand.IntN(len(tables))]}
+				}
+				if tried {
+					l.touchSeparators(lookups)
+				}
+				for i, k := range lookups {
+					if _, _, err := k.table.find(l.keys[i]); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*bisectionsAtOnce), "ns/key")
 		})
 	}
 }

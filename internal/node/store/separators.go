@@ -46,6 +46,10 @@ type separators struct {
 
 type digits struct{ high, low uint64 }
 
+func (d digits) isAfter(other digits) bool {
+	return d.high > other.high || d.high == other.high && d.low > other.low
+}
+
 func digitsOf(rest []byte) digits {
 	var b [16]byte
 	copy(b[:], rest)
@@ -85,7 +89,7 @@ func (f *separators) groupOf(key []byte) int {
 	wanted := digitsOf(rest)
 	return sort.Search(len(f.digits), func(i int) bool {
 		if d := f.digits[i]; d != wanted {
-			return d.high > wanted.high || d.high == wanted.high && d.low > wanted.low
+			return d.isAfter(wanted)
 		}
 		return bytes.Compare(f.firstKey(i+1), key) > 0
 	})
