@@ -30,15 +30,26 @@ func (v *version) mergeInputs(tier int) []*run {
 		if len(runs) == 0 || v.filterBytes <= uint64(v.store.FilterBytes) {
 			return nil
 		}
-	case len(runs) >= fanIn:
+	case len(runs) < fanIn:
+		return nil
+	case tier+1 != baseTier:
 		runs = runs[len(runs)-fanIn:]
-	default:
+	case v.inRush && len(runs) < 2*fanIn && diskBytes(v.settled(baseTier)) > 2*diskBytes(runs):
+		// Such a merge is mostly the rewriting of the base, so it waits for more runs, and takes all that there are.
+		// At its first slow pace as many would arrive anyway. See journal/decisions/less-for-each-write.md.
 		return nil
 	}
 	if tier+1 == baseTier || tier+1 == bottomTier { // these have one run, which is rewritten
 		runs = append(runs, v.settled(tier+1)...)
 	}
 	return runs
+}
+
+func diskBytes(runs []*run) (total uint64) {
+	for _, r := range runs {
+		total += r.diskBytes
+	}
+	return total
 }
 
 func (s *Store) keepMerging(tier int) {

@@ -27,6 +27,38 @@ func TestAFlushInARushWaitsForMoreEntriesButNotForEver(t *testing.T) {
 	must(t, s.Close())
 }
 
+func TestALargeBaseIsRewrittenHalfAsOftenInARush(t *testing.T) {
+	for _, rush := range []bool{false, true} {
+		config := testConfig(vfs.NewMem())
+		config.IsFinal, config.FilterBytes, config.tuning.tableKeys, config.tuning.tablePages = nil, 0, 1<<20, 1<<10
+		s, size := open(t, config), uint64(0)
+		write := func(rows int, entries uint64) {
+			var b Batch
+			for i := range rows {
+				b.Set(scatteredKey(i), make([]byte, 1000))
+			}
+			size += entries
+			must(t, s.Write(&b, progressAt(size)))
+			settle(t, s)
+		}
+		for write(500, 1); len(s.current.settled(baseTier)) == 0; {
+			write(1, 1)
+		}
+		base, most, step := s.current.settled(baseTier)[0], 0, uint64(1)
+		if rush {
+			step = rushFactor * config.tuning.flushEntries
+		}
+		for s.current.settled(baseTier)[0] == base {
+			most = len(s.current.settled(baseTier-1)) + 1
+			write(1, step)
+		}
+		if want := map[bool]int{false: 2, true: 4}[rush]; most != want || len(s.current.settled(baseTier-1)) > 0 {
+			t.Errorf("rush: %v: the merge began at %d runs, not %d, or has left some", rush, most, want)
+		}
+		must(t, s.Close())
+	}
+}
+
 // Large flushes meet tier 0 empty, with some runs, and in the middle of a merge.
 func TestRunsKeepTheirOrderWhenFlushesSkipATier(t *testing.T) {
 	effort.Long(t)

@@ -128,6 +128,7 @@ type edit struct {
 	replaced map[*run]*run // in place; nil removes
 	added    []*run        // each is the newest of its tier
 	flushed  *memtable     // whose rows they hold, if this is a flush
+	inRush   bool          // of that flush
 }
 
 // commit puts an edit on disk, and then shows it to readers.
@@ -143,11 +144,12 @@ func (s *Store) commit(e edit) error {
 		}
 	}
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.tier, b.tier) })
-	at := old.at
+	at, inRush := old.at, old.inRush
 	if e.flushed != nil {
-		at = e.flushed.at
+		at, inRush = e.flushed.at, e.inRush
 	}
 	v := s.newVersion(at, runs, old.archive)
+	v.inRush = inRush
 	err := s.err()
 	if err == nil {
 		err = s.writeManifest(manifestName, at, v.encodedRuns())

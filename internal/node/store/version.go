@@ -85,6 +85,8 @@ type version struct {
 	at    Progress
 	runs  []*run // newest first
 	users atomic.Int32
+	// inRush says that the last flush was several times the usual size.
+	inRush bool
 
 	live, archive                       *atlas
 	diskBytes, memoryBytes, filterBytes uint64

@@ -119,10 +119,10 @@ func (s *Store) flush(m *memtable) error {
 	if err != nil {
 		return s.fail(fmt.Errorf("writing rows to %s: %w", s.Dir, err))
 	}
-	e := edit{flushed: m}
+	e := edit{flushed: m, inRush: m.at.Size >= older.at.Size+rushFactor*s.flushEvery/2}
 	if len(tables) > 0 {
 		e.added = []*run{{tables: tables}}
-		if m.at.Size >= older.at.Size+rushFactor*s.flushEvery/2 && s.merging[0].TryLock() {
+		if e.inRush && s.merging[0].TryLock() {
 			defer s.merging[0].Unlock()
 			s.mutex.RLock()
 			e.skipFirstTier(s.current.settled(0))
