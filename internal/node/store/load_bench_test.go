@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 var benchDir = flag.String("keep", "", "a folder in which BenchmarkLoadInARush keeps its store from run to run")
@@ -81,5 +82,39 @@ func BenchmarkFindBlocks(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*bisectionsAtOnce), "ns/key")
 		})
+	}
+}
+
+// BenchmarkRush writes at a steady rate to a store with a large base, with all sizes a sixteenth of a node's. It stands
+// for 600,000 entries a second, of which each changes one row.
+func BenchmarkRush(b *testing.B) {
+	const scale, liveRows, entries, perWrite = 16, 3 << 20, 8 << 20, 2048
+	config := Config{Dir: b.TempDir(), tuning: new(defaultTuning)}
+	config.tuning.flushEntries /= scale
+	config.tuning.tableKeys /= scale
+	config.tuning.flushGap /= scale
+	config.tuning.mergeDelay = 0
+	for b.Loop() {
+		s, value := open(b, config), make([]byte, 60)
+		var batch Batch
+		var began time.Time
+		var before uint64
+		runs := 0
+		for size := uint64(0); size < liveRows+entries; size += perWrite {
+			for i := range uint64(perWrite) {
+				batch.Set(billKey(make([]byte, 0, 24), (size+i)%liveRows), value)
+			}
+			must(b, s.Write(&batch, progressAt(size+perWrite)))
+			if batch.Reset(); size == liveRows {
+				began, before = time.Now(), s.Stats().WrittenBytes
+			} else if size > liveRows {
+				runs += s.Stats().Runs
+				time.Sleep(time.Until(began.Add(time.Duration(size-liveRows) * time.Second / 600_000)))
+			}
+		}
+		b.ReportMetric(entries/time.Since(began).Seconds(), "entries/s")
+		b.ReportMetric(float64(s.Stats().WrittenBytes-before)/entries, "written-B/entry")
+		b.ReportMetric(float64(runs)/(entries/perWrite), "runs")
+		must(b, s.Close())
 	}
 }

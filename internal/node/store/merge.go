@@ -84,13 +84,14 @@ func (s *Store) mergeStep(tier int) (bool, error) {
 }
 
 // mergeRate returns the bytes a second for the merge of a tier that has so many runs, or 0 for any. Commits wait longer
-// while a merge writes, so it begins slowly, and speeds up with each run that arrives meanwhile.
+// while a merge writes, so it begins slowly, and speeds up ever more with each run that arrives meanwhile.
+// Each of those runs costs every look-up a probe.
 func (s *Store) mergeRate(tier, runs int) int64 {
 	late := max(0, runs-s.fanIn(tier))
 	if tier != oldestTier && late >= s.fanIn(tier) {
 		return 0
 	}
-	return s.tuning.mergeRate * int64(2+late) / 2
+	return s.tuning.mergeRate * int64(4+late+late*late) / 4
 }
 
 // merge is one step.
