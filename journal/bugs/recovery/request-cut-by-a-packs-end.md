@@ -49,7 +49,8 @@ Without a receipt, whoever can write the bucket could therefore have made those 
 An audit does pass a cut request beside an accepted loss. But it then reports a gap, and certified entries and a certified state follow. Here nothing follows, so the order itself would put unsigned writes into force. The frozen versions of `apply` refuse them, too.
 
 The plan names the member, the request's positions and the first one that is missing, and nobody signs without `--accept-loss`. The member makes those writes again, like any [void write](../../../docs/recovery.md#void-receipts).
-No second reader has checked this argument yet.
+A second model, which had not written this, has checked it against `entry.Seal` and the signed message, and agrees. The unit that a member signs is the request, and only the lost machines held that whole.
+Storing each body's hash with the request's first entry would make the first writes checkable, at 32 bytes a write, but changes nothing for what is already stored, and a sequel does better for the rest. So the case is listed as a limit.
 
 **Tests.** `TestARecoveryFromABucketKeepsTheRequestThatAPackCuts` destroys three real nodes, recovers from a real S3 server and audits the result. `offload/sequels_test.go` checks the order of the uploads, and an earlier release's bucket.
 `recovery/cut_test.go` has sound, damaged and void sequels, the receipts, and the plan's words for what is left.
