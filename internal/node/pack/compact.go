@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -107,12 +108,21 @@ func (s *splitter) append(b []byte, entries [][]byte, first uint64, before merkl
 		s.edge, _ = merkle.EdgeAt(before, first) // Without it the trees stay.
 	}
 	var last clocks
+	var header []byte // of the entry before, if a time was its only noise
 	for _, data := range entries {
-		s.in, s.out = entry.NewReader(data), s.out[:0]
-		if last.walk(s); s.in.Err() != nil {
-			return b, false
+		rest, repeats := bytes.CutPrefix(data, header)
+		if repeats && header != nil { // as in most entries of a request: the text is in out, and no time has passed
+			s.noises = append(s.noises, 0)
+		} else {
+			noises := len(s.noises)
+			s.in, s.out = entry.NewReader(data), s.out[:0]
+			if last.walk(s); s.in.Err() != nil {
+				return b, false
+			}
+			if rest, header = s.in.Rest(), nil; noises < len(s.noises) && len(s.noises) <= noises+binary.MaxVarintLen64 {
+				header = data[:len(data)-len(rest)]
+			}
 		}
-		rest := s.in.Rest()
 		s.texts = append(append(entry.AppendUint(s.texts, uint64(len(s.out)+len(rest))), s.out...), rest...)
 		if s.edge != nil {
 			s.edge.Append(merkle.LeafHash(data))
