@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -226,4 +227,26 @@ func FuzzPack(f *testing.F) {
 			_, _, _ = r.Entry(p, 15)
 		}
 	})
+}
+
+// Nodes of different releases store a pack under one name. This is the name that 0.5.0 gives.
+func TestRequestsGiveTheSameBytesAsEver(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	header := entry.Header{Member: "bank1"}
+	s := sampleOf(t, Standard, 0, 1024, func(uint64, *merkle.Tree) []byte {
+		if header.Sealed = random.IntN(6) == 0; header.Sealed {
+			header.Seal.Entries, header.Seal.Expiry = 1+random.IntN(9), header.Time+entry.Time(random.IntN(3))
+		}
+		if random.IntN(5) == 0 {
+			header.Time, header.Member = header.Time+entry.Time(random.IntN(2)), []string{"bank1", "bank12"}[random.IntN(2)]
+		}
+		e := append(header.Append(nil), "a body"[:random.IntN(7)]...)
+		if random.IntN(20) == 0 {
+			e[1] = 9 // a format that the codec does not know
+		}
+		return e
+	})
+	if got, want := fmt.Sprintf("%x", sha256.Sum256(s.data)), "07ecdbdd760ad049f09c3404a0e2999eaffd4c12b405c840adcfae37d4160894"; got != want {
+		t.Fatalf("the pack has the hash %s, not %s", got, want)
+	}
 }
