@@ -29,6 +29,9 @@ type retake struct {
 // want notes that a call is waiting.
 func (r *retake) want(now time.Duration) { r.wantedUntil.Store(int64(now + hedgeAfter)) }
 
+// hasWaited tells whether any call ever has.
+func (r *retake) hasWaited() bool { return r.wantedUntil.Load() != 0 }
+
 func (r *retake) begin(now time.Duration) bool {
 	return int64(now) < r.wantedUntil.Load() && r.underway.CompareAndSwap(false, true)
 }

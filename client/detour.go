@@ -42,6 +42,7 @@ type detours struct {
 	stranded, served time.Duration // for how long the client has been; one of them is 0
 	restUntil        time.Duration
 	allAt            time.Duration // when the first two have had their time
+	reserveAt        time.Duration // no other node is tried as the reserve before this
 }
 
 // guiding tells a guide that is short of processor time from a target that is dead. Only the second is a reason to ask
@@ -119,6 +120,9 @@ func (w *network) checkDetours(now time.Duration) {
 		w.leaveForDetour(detoured, now)
 	}
 	if served {
+		if reserve := w.keepReserve(direct, detoured, targets, opening, now); reserve != nil {
+			kept = append(kept, reserve)
+		}
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
 			w.closeDetours(kept)
 		}

@@ -31,6 +31,7 @@ type fakes struct {
 	t         *testing.T
 	roundTrip time.Duration
 	near      map[string]time.Duration // the round trips of nodes that are nearer
+	toLeader  map[string]time.Duration // the round trips of nodes that are far from the leader
 	stall     time.Duration            // of each handshake
 	skew      time.Duration            // of ledger time from the client's clock
 	ahead     map[string]time.Duration // of the time that a node tells, from the truth
@@ -287,7 +288,8 @@ func (f *fakes) handle(call *fakeCall) {
 func (c *fakeCall) pulse() {
 	if i := slices.Index(c.watches, c); i >= 0 {
 		c.watches = slices.Delete(c.watches, i, i+1)
-		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now().Add(c.fakes.ahead[c.node]), Settled: c.fakes.ledgerTime})
+		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now().Add(c.fakes.ahead[c.node]), Settled: c.fakes.ledgerTime,
+			Trip: c.fakes.toLeader[c.node]})
 	}
 }
 

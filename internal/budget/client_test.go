@@ -20,11 +20,12 @@ const (
 
 func TestOneFaultAtAClientFitsTheBound(t *testing.T) {
 	for fault, steps := range map[string][]time.Duration{
-		"its only node is far, and the connection is forgotten": {Ping, Trip, Spare, Trip, ClientTick, newConnection, Trip, Commit},
-		"that happens again and again":                          {Ping, Trip, LongestSpare, ClientTick, newConnection, Trip, Commit},
-		"its only node is near, and the first dial is lost too": {Ping, LongestSpare, ClientTick, ClientDial, Commit},
-		"its near node answers pings and no writes":             {Stall, ClientTick, farProbe, Grace, ClientTick, Trip, Commit},
-		"its near node's path is full, and it says busy":        {Busy, ClientTick, farProbe, Grace, Trip, Commit},
+		"its only node is far, and the connection is forgotten":   {Ping, Trip, Spare, Trip, ClientTick, newConnection, Trip, Commit},
+		"that happens again and again":                            {Ping, Trip, LongestSpare, ClientTick, newConnection, Trip, Commit},
+		"its only node is near, and the first dial is lost too":   {Ping, LongestSpare, ClientTick, ClientDial, Commit},
+		"the route is cut beyond a far node, with a detour ready": {leaderLost, Trip / 2, Grace, 2 * Trip, ClientTick, 2 * Trip, Commit},
+		"its near node answers pings and no writes":               {Stall, ClientTick, farProbe, Grace, ClientTick, Trip, Commit},
+		"its near node's path is full, and it says busy":          {Busy, ClientTick, farProbe, Grace, Trip, Commit},
 	} {
 		t.Run(fault, func(t *testing.T) { fits(t, steps...) })
 	}
@@ -36,7 +37,7 @@ func TestTheChainsOfAClientThatDoNotFit(t *testing.T) {
 	excess := func(chain string, worst time.Duration, steps ...time.Duration) func() error {
 		return func() error { return known.Excess(chain, sum(t, steps...), Bound, worst) }
 	}
-	known.Bug(t, "rec4-route-cut-strands-own-node",
+	known.Bug(t, "rec4-route-cut-strands-own-node", // before the client has a detour in reserve
 		excess("the way past a near guide", 2010*ms, leaderLost, Stranded, FirstDetours, newDetour, Commit))
 	known.Bug(t, "rec4-route-cut-strands-own-node", // the client makes each round trip of the detour to its guide too
 		excess("the way past a far guide", 3090*ms, leaderLost, Stranded, FirstDetours, 2*newDetour, Trip, Commit))

@@ -37,6 +37,20 @@ The first cause is why an earlier trial of the second fix, with 50 ms, had shown
 
 A detour takes five round trips from the guide to its target, and the write two more. With 390 ms to notice the cut and 350 ms before all detours are asked for, that makes 2,010 ms at a round trip of 180 ms.
 A client that is itself a region away from its only node makes six of those trips to that node too, which gives 3,090 ms. The trace had one that waited 3.6 s before these fixes.
-Its round trips alone take 2,350 ms, so no timer can cure that. It needs detours that are open before the fault, which was not built.
+Its round trips alone take 2,350 ms, so no timer can cure that. It needs detours that are open before the fault.
 
 `TestTheChainsOfAClientThatDoNotFit` has both sums as expected failures.
+
+## A detour in reserve
+
+A client that reaches only one region, far from the leader, now keeps one detour to a third region. A node's Pulse gives its round trip to the leader, so the client can tell such a node: it is far from both.
+It tries one node after another, and closes the others.
+
+`TestADetourIsReadyBeforeTheRouteIsCut` has a client that is 180 ms from its only node, and failed without that. The two sums above now hold only for a client's first seconds, so the issue stays for those.
+
+| option | why not |
+|---|---|
+| Keep a detour to every node. | A guide carries 512 for a member, which 47 clients would use up. |
+| Open the reserve at once. | Each single command would cost two nodes six handshakes or more, and end before it could use them. |
+
+**Cost.** Each such client holds one of its guide's detours, and opens about two to find it. With only two regions it tries every node once in ten minutes.
