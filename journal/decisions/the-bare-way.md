@@ -31,8 +31,9 @@ These were weighed and not built. The rule made none of the older ones needless:
 
 ## The leader's rule
 
-A follower is no relay while it answers heartbeats 125 ms later than a neighbour. That replaces a rule which saw only a way back that had turned slow suddenly.
-It compares the two answers themselves, and not each with its own past.
+A follower is no relay while each of its last four answers to heartbeats has taken 125 ms longer than any of a neighbour's. That compares the answers themselves, and not each with its own past.
+
+Our first form went by the last answer alone, in place of the rule for a way back that turns slow suddenly. On a line that loses 70%, a write then waited 2.67 s in `TestALeadersBadLineHoldsNoWriteUp`. So that older rule stays.
 
 The trace of that run also showed a client with a backlog moving to the slow voter, unproved. That is meant for a near node while the client is at a far one, and now applies only there.
 

@@ -34,12 +34,17 @@ func (r *replicator) timeAnswer(p *progress, round uint64) {
 	}
 	i := slices.IndexFunc(r.beats[:], func(beat sentBeat) bool { return beat.round <= round })
 	if i < 0 { // it is older than all of them
-		p.answerTook = r.clock.since(r.beats[len(r.beats)-1].at)
+		p.noteAnswer(r.clock.since(r.beats[len(r.beats)-1].at))
 	} else if p.echoed < r.beats[i].round {
-		p.answerTook = r.clock.since(r.beats[i].at)
-		p.tardiness += (min(max(0, p.answerTook-p.link.roundTrip), mostTardiness) - p.tardiness) / tardinessBeats
+		p.noteAnswer(r.clock.since(r.beats[i].at))
+		p.tardiness += (min(max(0, p.answers[0]-p.link.roundTrip), mostTardiness) - p.tardiness) / tardinessBeats
 	}
 	p.echoed = round
+}
+
+func (p *progress) noteAnswer(took time.Duration) {
+	copy(p.answers[1:], p.answers[:])
+	p.answers[0] = took
 }
 
 // reviewRelays runs at each heartbeat.
@@ -85,11 +90,14 @@ func (r *replicator) canRelay(p *progress) bool {
 	return p.refusal == NotRefused && r.present(p) && !r.slowerThanNeighbour(p)
 }
 
-// slowerThanNeighbour tells whether a follower answers heartbeats much later than a neighbour does, however that has come about.
+// slowerThanNeighbour tells whether a follower's acks are suddenly much longer under way than a neighbour's, or each of its latest
+// answers has taken much longer than any of the neighbour's. One late answer may only have met a lost packet.
 // A full pipe delays them alike. Only new messages take another way, so nothing is sent twice.
 func (r *replicator) slowerThanNeighbour(p *progress) bool {
 	return slices.ContainsFunc(p.region, func(q *progress) bool {
-		return q.answerTook > 0 && p.answerTook > q.answerTook+r.silence() && q.refusal == NotRefused && r.present(q)
+		sudden := p.link.longerBack() > q.link.longerBack()+r.silence()
+		lasting := q.answers[0] > 0 && slices.Min(p.answers[:]) > slices.Max(q.answers[:])+r.silence()
+		return (sudden || lasting) && q.refusal == NotRefused && r.present(q)
 	})
 }
 

@@ -33,8 +33,9 @@ type route struct {
 	received   uint64 // the number of the last append that it has had from the leader itself
 	receivedAt time.Duration
 	failedAt   time.Duration
-	answerTook time.Duration // to its last heartbeat; 0 before the first
 	tardiness  time.Duration // by how much its answers to heartbeats take longer than the round trip, as a moving mean
+
+	answers [4]time.Duration // how long the latest of those took, the newest first
 }
 
 // suspicion counts the resends that had no evidence.
