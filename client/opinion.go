@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
 )
 
 // askSecondNode has a node of another member judge a flight of refused writes. It returns what has been agreed, or nil, and
@@ -13,39 +14,53 @@ import (
 //
 // A neighbour commits at about the same time as the refuser, so its opinion comes at once unless it is catching up. Any other
 // opinion takes a round trip, and may not end the writes. So they are sent again meanwhile, and the first agreement counts.
+// One more node is then asked too, since the nearest may be the very one that has failed.
 func (f *flight) askSecondNode() (shared *protocol.WriteReply, sentAgain bool) {
 	c, seats := f.writer.client, newSeats()
 	seats[0].hold(f.link.node)
-	l := c.network.choose(&question{seat: seats[1]}, nil)
-	if l == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
+	nearest := c.network.choose(&question{seat: seats[1]}, nil)
+	if nearest == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
 		return f.askAgain(c.life), true
 	}
-	call := f.review()
-	if !l.node.distant.Load() {
+	call, asked := f.review(), []*link{nearest}
+	if !nearest.node.distant.Load() {
 		brief, cancel := context.WithTimeout(c.life, stallGrace)
 		defer cancel()
-		if shared = f.askOpinion(brief, l, call); shared != nil {
+		if shared = f.askOpinion(brief, nearest, call); shared != nil {
 			return shared, false
-		}
-		leader := c.network.leader.Load()
-		if l = nil; brief.Err() != nil && leader != nil && seats[1].admits(leader) {
-			l = leader.pick()
+		} else if asked = nil; brief.Err() == nil {
+			return f.askAgain(c.life), true
 		}
 	}
-	if l == nil {
-		return f.askAgain(c.life), true
+	if l := c.network.witnessBeside(nearest.node, seats[1]); l != nil {
+		asked = append(asked, l)
 	}
 	ctx, cancel := context.WithCancel(c.life)
-	opinion := make(chan *protocol.WriteReply, 1)
-	go func() {
-		agreed := f.askOpinion(ctx, l, call)
-		if opinion <- agreed; agreed != nil {
-			cancel()
-		}
-	}()
+	opinions := make(chan *protocol.WriteReply, len(asked))
+	for _, l := range asked {
+		go func() {
+			agreed := f.askOpinion(ctx, l, call)
+			if opinions <- agreed; agreed != nil {
+				cancel()
+			}
+		}()
+	}
 	shared = f.askAgain(ctx)
 	cancel()
-	return cmp.Or(<-opinion, shared), true
+	for range asked {
+		shared = cmp.Or(<-opinions, shared)
+	}
+	return shared, true
+}
+
+// witnessBeside returns a link to another node than first that a seat admits, or nil. It prefers the leader, which is sure to have the state.
+func (w *network) witnessBeside(first *node, s *seat) *link {
+	if leader := w.leader.Load(); leader != nil && leader != first && s.admits(leader) {
+		return leader.pick()
+	} else if !first.distant.Load() { // the writes go again through that neighbour, which is then as quick
+		return nil
+	}
+	return w.choose(&question{seat: s}, []*node{first})
 }
 
 func (f *flight) review() *protocol.Review {
@@ -58,16 +73,38 @@ func (f *flight) review() *protocol.Review {
 }
 
 // askOpinion has a node judge the writes by its own committed state. It returns what has been agreed if that ends them all, and otherwise nil.
-func (f *flight) askOpinion(ctx context.Context, l *link, call *protocol.Review) (shared *protocol.WriteReply) {
-	c, m := f.writer.client, refusalsMatter{f.writer.client, f.Writes}
-	_, body, err := c.attempt(ctx, &question{kind: protocol.KindReview, body: call, node: l.node.name}, l, nil)
+func (f *flight) askOpinion(ctx context.Context, l *link, call *protocol.Review) *protocol.WriteReply {
+	second, err := f.opinionOf(ctx, l, call)
 	if err != nil {
 		return nil
 	}
-	opinion, err := m.read(body)
-	if err == nil {
-		shared, err = m.agree(ctx, f.refuserSays(), word[*protocol.WriteReply]{l, opinion})
+	if shared := f.endedBy(ctx, f.refuserSays(), second); shared != nil || !slices.ContainsFunc(second.answer.Results, isConflict) {
+		return shared
 	}
+	// Another write has used the version since the first node judged. That node will now find a conflict too, and it is the nearest.
+	first, err := f.opinionOf(ctx, f.link, &protocol.Review{MinSize: max(call.MinSize, second.answer.Size), Request: call.Request})
+	if err != nil {
+		return nil
+	}
+	return f.endedBy(ctx, first, second)
+}
+
+func isConflict(r protocol.Result) bool {
+	return r.Outcome == protocol.Refused && r.Rule == trade.RuleConflict
+}
+
+func (f *flight) opinionOf(ctx context.Context, l *link, call *protocol.Review) (w word[*protocol.WriteReply], err error) {
+	c := f.writer.client
+	_, body, err := c.attempt(ctx, &question{kind: protocol.KindReview, body: call, node: l.node.name}, l, nil)
+	if w.from = l; err == nil {
+		w.answer, err = refusalsMatter{c, f.Writes}.read(body)
+	}
+	return w, err
+}
+
+// endedBy returns what two nodes agree on if that ends all the writes, and otherwise nil.
+func (f *flight) endedBy(ctx context.Context, a, b word[*protocol.WriteReply]) *protocol.WriteReply {
+	shared, err := refusalsMatter{f.writer.client, f.Writes}.agree(ctx, a, b)
 	if err != nil || slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Rival == nil }) {
 		return nil
 	}

@@ -79,3 +79,62 @@ func TestTheLeaderConfirmsARefusalIfTheNeighbourIsCatchingUp(t *testing.T) {
 		wantError(t, err, client.Refused, trade.RuleNotHolder, false)
 	})
 }
+
+// The loser of a race is first refused for a bill that it does not hold. By the time of the second opinion its version is used.
+func TestARefusalThatTurnsIntoAConflictNeedsNoSecondCommit(t *testing.T) {
+	for name, firstAgrees := range map[string]bool{"the first node agrees": true, "the second has made it up": false} {
+		doubting(t, "n1", func(f *busyRows) { f.near["n2"] = trip }, func(t *testing.T, f *busyRows, c *client.Client) {
+			f.change(func() {
+				f.onWrite = func(call *fakeCall, q *entry.Request) {
+					if call.node == "n1" {
+						call.deny(protocol.Refused, trade.RuleNotHolder)
+					} else {
+						call.answer(f.save(q))
+					}
+				}
+				f.onCall = func(call *fakeCall) bool {
+					if call.Kind != protocol.KindReview {
+						return f.read(call)
+					}
+					opinion := protocol.Result{Outcome: protocol.Unknown}
+					if call.node == "n2" || firstAgrees {
+						opinion = protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict}
+					}
+					call.reply(&protocol.WriteReply{Size: f.tree.Size(), Results: []protocol.Result{opinion}})
+					return true
+				}
+			})
+			if _, err := c.Write(t.Context(), record(1)); firstAgrees {
+				wantError(t, err, client.Refused, trade.RuleConflict, false)
+			} else if err != nil {
+				t.Errorf("%s, and the valid write ends as %v", name, err)
+			}
+		})
+	}
+}
+
+// n1 leads. The nearest second node is n3, which is silent.
+func TestAnotherNodeConfirmsARefusalIfTheNearestIsFarAndSilent(t *testing.T) {
+	const far = 80 * time.Millisecond
+	refusal := []protocol.Result{{Outcome: protocol.Refused, Rule: trade.RuleNotHolder}}
+	for refuser, witness := range map[string]string{"n2": "n1", "n1": "n2"} {
+		setUp := func(f *busyRows) { f.near["n3"], f.near[witness] = far, 2*far }
+		doubting(t, refuser, setUp, func(t *testing.T, f *busyRows, c *client.Client) {
+			f.change(func() {
+				f.onWrite = func(call *fakeCall, _ *entry.Request) {
+					if call.node == refuser {
+						call.deny(protocol.Refused, trade.RuleNotHolder)
+					}
+				}
+				f.onCall = func(call *fakeCall) bool {
+					if call.Kind == protocol.KindReview && call.node == witness {
+						call.reply(&protocol.WriteReply{Size: f.tree.Size(), Results: refusal})
+					}
+					return call.Kind == protocol.KindReview || f.read(call)
+				}
+			})
+			_, err := c.Write(t.Context(), record(1))
+			wantError(t, err, client.Refused, trade.RuleNotHolder, false)
+		})
+	}
+}
