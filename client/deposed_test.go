@@ -27,7 +27,7 @@ func TestAClientLeavesASilentLeaderAsSoonAsAnotherLeads(t *testing.T) {
 			}
 		})
 		time.AfterFunc(electedAfter, func() { f.elect("n2") })
-		if _, wait := save(t, c, record(1)); wait > electedAfter+budget.ClientTick+5*f.roundTrip { // it must open a connection first
+		if _, wait := save(t, c, record(1)); wait > electedAfter+budget.ClientTick+2*f.roundTrip { // the news, and the write
 			t.Errorf("the write waited %v", wait)
 		}
 	})

@@ -96,7 +96,10 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
 	if n.linked = n.linked || n.led(); n.led() && outlook.Term > n.ledIn {
-		n.ledIn, n.stalled, n.silent, n.suspect = outlook.Term, 0, 0, 0 // it has yet to try this leader
+		n.ledIn, n.stalled, n.suspect = outlook.Term, 0, 0 // it has yet to try this leader
+		if !n.wasLeader || outlook.Leader == n.name {      // else the silence was its own; see leaveDeposed
+			n.silent = 0
+		}
 	}
 	if named := w.nodes[outlook.Leader]; named != nil && named != n {
 		w.chase(named, outlook.Term)
