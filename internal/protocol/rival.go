@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
@@ -36,16 +37,22 @@ func AreRivals(earlier []byte, member string, body []byte) bool {
 	saved, savedErr := entry.ParseWrite(savedBody)
 	own, ownErr := entry.ParseWrite(body)
 	switch {
-	case savedErr != nil || ownErr != nil || saved.Op != own.Op || saved.Ref != own.Ref:
+	case savedErr != nil || ownErr != nil || saved.Ref != own.Ref:
 		return false
 	case header.Member == member && trade.SameButForApproval(saved, own):
 		return false
-	case own.Op != trade.OpIssueBill && own.Op != trade.OpTransfer && own.Op != trade.OpPutRecord: // not every event uses a version up
+	case passesBill(saved) && passesBill(own):
+	case saved.Op != own.Op || own.Op != trade.OpIssueBill && own.Op != trade.OpPutRecord: // not every event uses a version up
 		return false
 	case own.Ref != "":
 		return header.Member == member
 	}
 	return saved.Document == own.Document && saved.Version == own.Version
+}
+
+// passesBill tells whether a write is one of those by which a holder gives a version of a bill away.
+func passesBill(w entry.Write) bool {
+	return w.Ref == "" && slices.Contains([]entry.Op{trade.OpTransfer, trade.OpEndorse, trade.OpPledge, trade.OpRelease, trade.OpSurrender}, w.Op)
 }
 
 // ConflictReason says that an entry, by a member, has used the version or reference of a write.
