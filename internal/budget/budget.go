@@ -14,6 +14,8 @@ const (
 	Trip = 180 * time.Millisecond
 	// Sync is what they allow for a disk.
 	Sync = 10 * time.Millisecond
+	// Drain is how long after its start a node may need all its cores for a backlog. Work that can wait does so.
+	Drain = time.Second + Bound
 )
 
 // The shares of the bound. What they leave is for busy processors.

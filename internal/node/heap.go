@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 )
@@ -35,4 +36,15 @@ func (h *heap) tend() {
 		h.percent = percent
 		debug.SetGCPercent(percent)
 	}
+}
+
+// touch has the system map the heap's pages now. A node that has just started has idle cores, and would otherwise take
+// those faults in its first backlog, many of them on the ordered goroutine. See journal/decisions/cold-start.md.
+func (h *heap) touch() {
+	const pageBytes = 4096
+	memory := make([]byte, h.size*3/4) // the rest is in use by then
+	for i := 0; i < len(memory); i += pageBytes {
+		memory[i] = 1
+	}
+	runtime.GC()
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
@@ -45,10 +46,15 @@ func (l *Ledger) tidy() error {
 
 // tidyOutOfStep returns the task that tidies in the background. A segment is whole on all nodes at once. So while the ledger is
 // busy the task lets a random number of its turns pass, and the nodes that merge at any moment are seldom a majority.
+// Nor does a large ledger tidy while a backlog may be draining after its start.
 func (l *Ledger) tidyOutOfStep() func() error {
 	const busyEntries, mostPassed = 2500, 14 // in one inspectPeriod, and turns
-	size, passing := l.Committed(), 0
+	size, passing, opened := l.Committed(), 0, time.Now()
+	large := size>>StandardSegmentHeight > 0
 	return func() error {
+		if large && time.Since(opened) < budget.Drain {
+			return nil
+		}
 		before := size
 		if size, passing = l.Committed(), passing-1; size < before+busyEntries || !l.Whole() {
 			passing = 0

@@ -24,6 +24,7 @@ type diskStore struct {
 
 	writing  atomic.Bool // the cache may be ahead of the rows
 	removing sync.WaitGroup
+	warming  warming
 
 	// Scratch for write.
 	batch    rowstore.Batch
@@ -118,9 +119,12 @@ func (s *diskStore) fail(err error) error {
 // which readers allow for, since they ask the log of versions about all that the store may have taken meanwhile.
 func (s *diskStore) write(rows iter.Seq[rowChange], at *progress) error {
 	defer s.batch.Reset()
+	s.warming.mutex.Lock()
+	defer s.warming.mutex.Unlock()
 	s.writing.Store(true)
 	news := make([]rowcache.Change, 0, 64)
 	for row := range rows {
+		s.warming.passOver(row.key)
 		if s.add(&row); row.value != nil && !isSpent(row.key, row.value) {
 			news = append(news, rowcache.Change{Key: row.key, Value: row.value})
 		} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
@@ -160,6 +164,7 @@ func (s *diskStore) saved() uint64 { return s.rows.Flushed() }
 func (s *diskStore) pin(size uint64) error { return s.fail(s.pins.add(size)) }
 
 func (s *diskStore) close() error {
+	s.warming.stop()
 	s.pins.close()
 	defer s.removing.Wait()
 	defer s.cache.Close()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/budget"
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
@@ -78,14 +79,14 @@ type tuning struct {
 	youngFanIn   int // runs of a tier that are merged at once
 	archiveFanIn int
 	mergeRate    int64         // bytes a second that one merge writes at first, or 0 for any
-	mergeDelay   time.Duration // after a start, so that the replay goes first
+	mergeDelay   time.Duration // after a start, so that the replay and a backlog go first
 	cachedBytes  uint64        // a store up to this size is read through the page cache
 	byHand       bool          // flushes run inside Write, and the test runs the merges
 }
 
 var defaultTuning = tuning{
 	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
-	flushGap: time.Second, mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
+	flushGap: time.Second, mergeRate: 16 << 20, mergeDelay: budget.Drain, cachedBytes: 1 << 30,
 }
 
 func (c Config) withDefaults() Config {
