@@ -330,3 +330,24 @@ func BenchmarkAWriteOfABacklogInBatches(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(r.writes), "ns/write")
 }
+
+func TestNewWritesShareRequestsOnlyWhileAnOutagesBacklogDrains(t *testing.T) {
+	r := newRig(200)
+	r.outage(100)
+	r.takeOff()
+	requestsInASecond := func() (requests int) {
+		for range 200 {
+			r.now += 5 * time.Millisecond
+			if r.submit(r.writes); r.Due()-r.now > drainGap {
+				t.Fatalf("a write is to wait %v for company", r.Due()-r.now)
+			}
+			requests += len(r.takeOff())
+		}
+		return requests
+	}
+	draining := requestsInASecond()
+	requestsInASecond()
+	if later := requestsInASecond(); draining > 51 || later < 199 {
+		t.Errorf("200 writes took %d requests in the drain, and %d after it", draining, later)
+	}
+}

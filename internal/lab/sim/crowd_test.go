@@ -183,3 +183,17 @@ func TestNodeThatCatchesUpOnALimitedLinkGoesOnAnsweringItsClients(t *testing.T) 
 		s.expect(c.Excerpt != nil, "n7 has had no excerpt")
 	}, oneUnitPerMessage)
 }
+
+// A wide link's lane holds only milliseconds of a drain, which is less than the leader's workers need to stay busy.
+func TestLeaderHeedsTheLaneOfAWideLinkOnlyOnceItIsFull(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		const lane, rate = 1 << 20, 50_000_000
+		s.narrowTo(replica.Width{Room: lane, Rate: rate}, farNodes...)
+		s.load(2 * ms)
+		s.runFor(time.Second)
+		s.expect(s.node(1).status.Room > 4*lane, "there is room for only %d bytes", s.node(1).status.Room)
+		s.narrowTo(replica.Width{Rate: rate}, farNodes...)
+		s.runFor(20 * ms)
+		s.expect(s.node(1).status.Room == 0, "behind a full lane there is room for %d bytes", s.node(1).status.Room)
+	})
+}

@@ -26,7 +26,7 @@ func TestLeaderGoesByItsLinksToAMajority(t *testing.T) {
 		narrow := replica.Width{Room: 5000, Rate: 1e6 / 8}
 		s.narrowTo(narrow, 5, 6, 7)
 		s.runFor(100 * ms)
-		s.expect(s.node(1).status.Room == wide.Room, "a minority leaves room for %d bytes", s.node(1).status.Room)
+		s.expect(s.node(1).status.Room >= wide.Room, "a minority leaves room for %d bytes", s.node(1).status.Room)
 
 		s.narrowTo(narrow, farNodes...)
 		s.runFor(100 * ms)

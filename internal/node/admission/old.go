@@ -8,8 +8,13 @@ const (
 	// maxOldUnapplied is for all members together, so the last backlog drains as fast as many.
 	// It is enough to prepare two full requests while a third is applied.
 	maxOldUnapplied = 3072
+	// A quick leader needs more to keep its workers busy. It may have half of what it has taken in about this long.
+	paceMemory = 50 * time.Millisecond
 	// maxOldTaken is how many may be uncommitted, beyond those that fill what new writes leave of the round trip to a majority.
 	maxOldTaken = 16 << 10
+	// drainTrips is how many round trips a commit takes in a drain. The entries of one reach far followers in a burst, and the
+	// slowest that the majority needs takes longer than that to check them. See journal/decisions/cold-start.md.
+	drainTrips = 2.5
 	// A line of old writes that has had no turn for this long goes before a flood of new ones, which
 	// could otherwise take all of a narrow link, so that no other member's backlog would ever drain.
 	starvedAfter = 500 * time.Millisecond
@@ -39,9 +44,21 @@ func (q *Queue[T]) Hurry(member string, awaited func(*T) bool) {
 // hasRoomForOld tells whether the pipeline takes more old writes.
 func (q *Queue[T]) hasRoomForOld(now time.Duration) bool {
 	reach, first := time.Duration(q.reach.Load()), q.old.taken.first
-	return first == nil || !q.linksAreFull() && now-first.since < reach+maxDelay && q.old.unapplied.Load() < maxOldUnapplied &&
-		float64(q.old.weight) < maxOldTaken+max(0, drainPerSecond*reach.Seconds()-float64(q.fresh.weight))
+	return first == nil || !q.linksAreFull() && now-first.since < reach+maxDelay && q.old.unapplied.Load() < max(maxOldUnapplied, q.old.lately.at(now)/2) &&
+		float64(q.old.weight) < maxOldTaken+drainTrips*max(0, drainPerSecond*reach.Seconds()-float64(q.fresh.weight))
 }
+
+// fading is a sum of weights that fades, so that a steady rate settles at what comes in paceMemory.
+type fading struct {
+	weight  int64
+	addedAt time.Duration
+}
+
+func (f *fading) at(now time.Duration) int64 {
+	return f.weight * int64(max(0, paceMemory-(now-f.addedAt))) / int64(paceMemory)
+}
+
+func (f *fading) add(weight int, now time.Duration) { *f = fading{f.at(now) + int64(weight), now} }
 
 // handicap is how much more than a line of old writes a line of new ones may have in the pipeline, and still go first.
 func (l *line[T]) handicap(now time.Duration) int {

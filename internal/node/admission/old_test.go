@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -103,5 +104,58 @@ func TestAMembersTwoLinesShareOneAccount(t *testing.T) {
 	l.Charge(tickets[0], maxDebt)
 	if l.Queue.Offer(Line{"bank1", true}, 1, "old"); l.drain()["old"] > 0 {
 		t.Error("a member in debt gets more time by calling its writes old")
+	}
+}
+
+// A backlog is all at the leader as its drain begins, and what is sent back comes round too late.
+func TestAnOldBatchWaitsOutADrainThatKeepsTheBound(t *testing.T) {
+	for wait, overdue := range map[time.Duration]bool{1400 * time.Millisecond: false, 1600 * time.Millisecond: true} {
+		l := newLeader()
+		l.Queue.Offer(Line{"bank1", true}, 1, "old")
+		l.clock += wait
+		if tickets := l.Take(nil, 1); len(tickets) != 1 || tickets[0].Overdue != overdue {
+			t.Errorf("after %v it is not taken, or overdue is not %v", wait, overdue)
+		}
+	}
+}
+
+// The majority is 80 ms away, and takes another 100 ms to check and sync.
+func TestAQuickNetworkIsKeptBusyWithOldWrites(t *testing.T) {
+	const perMillisecond, reach, lag, span = 450, 80 * time.Millisecond, 180, 2000
+	l := newLeader()
+	sizes, commit := make([]uint64, lag, lag+span), uint64(0)
+	for step := range span {
+		if l.clock += time.Millisecond; step%400 == 0 {
+			l.backlogs()
+		}
+		commit = min(commit+perMillisecond, sizes[step])
+		l.Moved(1, commit, reach)
+		l.drain()
+		sizes = append(sizes, l.size)
+	}
+	if most := uint64(span-lag) * perMillisecond; commit < most*90/100 {
+		t.Errorf("only %d writes were saved, where %d could be", commit, most)
+	}
+}
+
+func TestOnlyAQuickLeaderPreparesMoreOldWritesAtOnce(t *testing.T) {
+	for every, most := range map[time.Duration]int{2500 * time.Microsecond: 10_000, 25 * time.Millisecond: 4000} { // 1,000 writes
+		l := newLeader()
+		l.backlogs()
+		var unapplied []*Ticket[string]
+		for range 100 {
+			l.clock += every
+			unapplied = append(unapplied, slices.DeleteFunc(l.take(maxTaken), func(t *Ticket[string]) bool { return t.Overdue })...)
+			if l.clock > time.Second {
+				break
+			}
+			l.size += 1000
+			l.Applied(unapplied[0], l.size)
+			l.Moved(1, l.size, 0)
+			unapplied = unapplied[1:]
+		}
+		if got := 1000 * len(unapplied); got > most || got < most-2000 {
+			t.Errorf("a leader that applies 1,000 writes in %v prepares %d at once", every, got)
+		}
 	}
 }

@@ -57,6 +57,9 @@ func (r *replicator) windowFor(p *progress) int {
 		return min(p.arrived+r.shortQueue(p), r.limits.WindowBytes)
 	}
 	first := r.limits.WindowBytes / 8
+	if p.width != unlimited && p.width.Rate > 0 && !p.width.heldDown() { // such a link paces itself, and has no slow start
+		first = r.limits.WindowBytes / 2
+	}
 	// One that is no voter is likely to get a supplier, and one that has only just been linked a relay. What is in its own
 	// link by then is wasted, and parts its stream from its neighbours'.
 	if !p.voter || p.link.sampled < 2 && len(p.region) < 2 {

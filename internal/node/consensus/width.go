@@ -66,7 +66,7 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 	if c.reach < leastFarTrip && (c.reach > 0 || !c.inCrowd()) {
 		return
 	}
-	if room, ok := c.ofMajority(func(p *progress) int { return min(p.width.Room, c.roomAhead(p)) }); ok {
+	if room, ok := c.ofMajority(c.roomFor); ok {
 		if c.stuckInCrowd() {
 			room = 0
 		}
@@ -96,6 +96,15 @@ func (c *Core) inCrowd() bool {
 	return slices.ContainsFunc(c.leading.followers, func(p *progress) bool { return p.width.Crowded })
 }
 
+// roomFor returns how many more bytes of entries the link to a follower takes. The lane of a wide link holds only some
+// milliseconds of them, which is less than the leader must have in preparation. So its room counts only once it has none.
+func (c *Core) roomFor(p *progress) int {
+	if p.width.heldDown() || p.width.Room == 0 {
+		return min(p.width.Room, c.roomAhead(p))
+	}
+	return c.roomAhead(p)
+}
+
 // roomAhead bounds what is on its way to a follower by its acks. The lane's own room would not do, since a new relay's is empty.
 func (c *Core) roomAhead(p *progress) int {
 	t := &c.tail
@@ -109,7 +118,12 @@ func (c *Core) roomAhead(p *progress) int {
 	if queued > longestQueue || queued > usualQueue && ahead > p.flow.lately(c.clock.now)*int((p.link.roundTrip+longestQueue)/flowPeriod) {
 		return 0
 	}
-	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-ahead) // the rest is parity and headers
+	rate := float64(p.width.Rate) * 2 / 3 // the rest is parity and headers
+	if !p.width.heldDown() {
+		// The limit counts compressed bytes, and rises only once they have passed. So entries can arrive much faster.
+		rate = max(rate, float64(p.flow.lately(c.clock.now))/flowPeriod.Seconds())
+	}
+	return max(0, int(rate*(p.link.roundTrip+usualQueue).Seconds())-ahead)
 }
 
 // laneFull tells whether a follower's next entries would only queue. They wait in the log instead, from where they can still
