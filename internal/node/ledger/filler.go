@@ -49,9 +49,7 @@ func (f *Filler) Add(s *Stretch, size uint64, proof []merkle.Hash) error {
 		return err
 	}
 	f.last = w
-	if maps.Copy(f.tree, outlineOf(w, Span{f.draft.span.First, span.End})); span.End == f.draft.span.End {
-		return f.Finish()
-	}
+	maps.Copy(f.tree, outlineOf(w, Span{f.draft.span.First, span.End}))
 	return nil
 }
 
