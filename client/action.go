@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -136,6 +137,9 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 		return call.actions(c).do(ctx, &a)
 	})
 	if err != nil {
+		if a.Ref == "" && !a.HasVersion && trade.NamesRef(a.Op) { // Nothing was sent, but the repeats must be one write.
+			a.Ref = rand.Text()
+		}
 		return nil, &ActionError{Err: err, Again: a}
 	}
 	done.shareWithIssues()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
@@ -40,7 +41,14 @@ func TestTheSDKRefusesNoHonourThatIsOrWillBeSaved(t *testing.T) {
 }
 
 func TestThePrintedCommandPicksNoNewVersion(t *testing.T) {
-	d := newDesk(t)
+	t.Run("clear", func(t *testing.T) { printedCommandsPickNoNewVersion(newDesk(t)) })
+	t.Run("sealed", func(t *testing.T) {
+		printedCommandsPickNoNewVersion(newDeskOn(t, localnet.Options{Nodes: 3, Sealed: true}))
+	})
+}
+
+func printedCommandsPickNoNewVersion(d *desk) {
+	draw := d.json("bank1", "credit present bank3/L --percent 40", 3).Repeat
 	transfer := d.json("bank1", "bill transfer shipper1/B --to bank2", 3).Repeat
 	d.shell("shipper1", "tidewater bill issue --file samples/cover.txt --number B --blank --holder bank1", 0)
 	present := d.json("bank1", "credit present bank3/L --bill shipper1/B --percent 5", 3).Repeat
@@ -50,6 +58,8 @@ func TestThePrintedCommandPicksNoNewVersion(t *testing.T) {
 		bank3 0 credit issue --file samples/credit.txt --number L --beneficiary bank1 --expiry 2999-01-01`)
 	d.shell("bank1", transfer, 0, `"duplicate":true`)
 	d.shell("bank1", present, 1, "builds on version 1")
+	d.shell("bank1", draw, 0, `"duplicate":false`)
+	d.shell("bank1", draw, 0, `"duplicate":true`)
 }
 
 func TestRepeatsOfACallThatReadNothingAgreeOnAVersion(t *testing.T) {

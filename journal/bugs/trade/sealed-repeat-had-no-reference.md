@@ -1,0 +1,14 @@
+# The printed repeat of a sealed write had no reference
+
+**Found by** [a test of the sealed default](../../checks/sealed-default-and-cursors-tested.md), by a model.
+
+**How it showed.** A presentation came before its credit, and printed a command to repeat it safely. Run twice, that saved two drawings. It also took the bills at whatever version they had by then.
+
+**Cause.** A clear write draws its reference first. A sealed one must find its document first, since the reference is sealed under that key, and a failed search returned before the draw.
+
+**Fix.** `Client.Do` gives any failed action that still lacks one a reference, in the one place that all failures pass. A presentation whose credit is not found notes its bills' versions.
+
+**Test.** `TestThePrintedCommandPicksNoNewVersion` now runs on a sealed ledger too, and repeats a drawing.
+
+The same test found that a number which is issued again after a recovery has voided it gets the same key, which the void holder may have. A key that depended on the recovery would make a repeat of a kept issue a different write.
+So the manual has an issuer take a new seed after such a recovery, and nothing enforces that.
