@@ -1,6 +1,3 @@
-// Package bucket reads and writes one ledger's objects in an S3-compatible bucket. They are all under the ledger's id.
-//
-// It can delete nothing, and no call waits for ever. It checks nothing either: no caller trusts a bucket.
 package bucket
 
 import (

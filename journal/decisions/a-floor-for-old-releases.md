@@ -121,3 +121,18 @@ from any other program that speaks the protocol. They get what such programs get
 `lacksMarks` and its five uses; the care for peers that cannot name members' clocks; the server's two checks of the version; the first mark of a fence; the second lock on an export; and the separate promise of renewal.
 
 **Kept:** the client's fallback for a node that lacks After, since 0.5.0 lacks it under rules before version 4; the suffixes in the name of a forwarded line, which 0.5.0 sends; and all that reads stored data.
+
+## Each migration in detail
+
+The code is in the files named `earlier*.go`, beside each format.
+
+| what | written by | what happens to it |
+|---|---|---|
+| the platform counter | 0.1.0 to 0.3.0 | Its file moves into a folder of the same name, and gets the new format. The `NODE.counter` of 0.1.0 is imported, and an empty folder takes its place. So upgrade together any namesakes that share a platform folder and whose ledgers began under 0.1.0. |
+| `ledger-id` and `data.volumes` | 0.1.0 to 0.3.0 | Each part gets a label, which earlier releases refuse as another ledger's. Releases before 0.3.0 marked only `data/`, so the other parts are judged by their first entry, by whether the archive fits the base, and by the ledger that the state names. If their archive is on a volume and is still empty, the node waits until you vouch that the volume is not late. |
+| the archive's `P.entries` and `P.index`, remnants and `P.missed` | 0.1.0 to 0.3.0 | The start only renames the archive's files, to `*.entries-old` and `*.index-old`, and serves them. The node then copies them into packs, newest first, at about 5 MB a second, and removes each once its packs have been read back. Each step waits until the disk has room for twice the file and 32 MiB more. A file with a hole stays until the hole is filled. Remnants become drafts, and the notes are removed. A file that is put back later under its old name is taken in the same way, with or without its index. No release can bring back a file that was overwritten before this first start. |
+| `data/state/rows`, a Pebble database | 0.1.0 | The rows are copied to the store and checked against the digest. Only then are the old files removed. If they are damaged, the state is rebuilt as after any damage. A node that once went back to 0.1.0 has both stores, and keeps the one that is further. |
+
+By the rate of 3 CPU seconds for a million rows, 720 million rows take an estimated 5 minutes on 8 cores.
+
+A release before 0.4.0 stops at its start on a migrated node, and says that the platform counter `is a directory`, or that the data folder holds another ledger. The failed start costs the node nothing. Going back to 0.4.0 or 0.5.0 is not tested.

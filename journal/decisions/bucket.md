@@ -64,3 +64,12 @@ A check of the listing alone would have dropped it. The audit of that bucket the
 
 At 25,000 writes a second on four voters, one run with buckets and one without took 177 and 170 µs of the nodes' CPU for a write, with a p99 of 14.6 and 9.2 ms. The server shared the nodes' disk, and the machine's load was over 60, so
 that pair cannot show whether uploads cost the p99 anything. All nodes upload at the same position, so it needs a run with the buckets on other machines.
+
+## Details that the manual leaves out
+
+- When keepers are too few, nodes copy packs back until less than an eighth of the disk, and less than 20 GiB, is free.
+- A node that is over its `keep_bytes` stops fetching old history once less than a tenth of its disk, and less than 16 GiB, is free.
+- A node also keeps the entries that it needs to restart or to commit, such as those made under version 1 of the rules.
+- A node that returns from an outage needs a snapshot if the leader has dropped what it lacks. That is why `keep_bytes` should cover some weeks.
+- In a credentials file, a `#` or `;` within a value begins a comment only after a space or a tab.
+- The node keeps checking its newest snapshot, and stores another if that is gone, damaged or void. It also uploads what is left of each pack that has a loss.

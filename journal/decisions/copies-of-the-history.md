@@ -71,3 +71,10 @@ Three nodes on one busy 32-core machine, 2.5 million entries, and 5,000 writes/s
 | from the handover to "safe to switch off", with a new node still filling in | 7 s |
 
 No write was wrong or unknown, and the longest waited 80 ms.
+
+## Details that the manual leaves out
+
+- A retired node that is started again serves its history at its last address, if the ledger still accepts its release and platform.
+- If a retired node's ledger ends inside a hole that all voters have, they may be unable to check its last 31 entries, which then count as lost.
+- Each node stores its snapshot as soon as no node in reach holds a range. After the vote a node is not ready until it has one.
+- A node that brings back a lost range is not ready, or safe to switch off, until a majority of the voters has it. So after a start, a node is ready only once it has asked a majority what they hold.

@@ -74,3 +74,17 @@ A retired node is `off` only if the connection to it fails outright. One that is
 
 A node erases its signing key only once the certified proof of its retirement is in `directory.json`. If it has lost that file, it asks the other nodes for the proof at its start.
 If it cannot save the proof or erase the key, it goes on serving its history and tries again each second, and `status` names the cause.
+
+## Details that the manual leaves out
+
+- Nodes and gateways ignore SIGHUP. If their log blocks or loses its reader, they go on working, and they report how many lines they dropped once the log takes lines again.
+- A node takes `cache_bytes`, and up to 850 MiB for its heap. Under a cgroup's limit it cuts the cache, and then the heap, to fit nine tenths of that limit. A gateway also keeps its heap to nine tenths of such a limit.
+- A node keeps 4,096 file descriptors for its own use, and a gateway 1,024, or half of the process's limit if that is less. Callers share the rest.
+- A node warns if its limit is under 4,096. A gateway that has no descriptors left closes idle connections, and new callers wait.
+- No kernel setting is needed. Nodes and the SDK ask Linux for a receive buffer of 4 MiB, and get up to half of the last figure in `net.ipv4.tcp_rmem`.
+- A client's connection is plain TCP, so put a node in each region that has clients. Keep to the SDK's default of one connection for each client, because a burst on a seldom used connection takes an extra round trip.
+- The margin in `status` counts only the voters that could sign now. During a change of nodes it is the margin of the weaker set.
+- Even an idle node tries its disks every 2 s, so a volume that hangs shows within 5 s.
+- Root may run commands with another user's profile. The files that it makes there go to the folder's owner.
+
+A cause gets a line in the log once it has lasted a second, and another when it ends. `twin` lasts for 10 minutes, and the copy stops itself once two members' nodes have turned it away.

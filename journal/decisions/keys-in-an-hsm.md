@@ -71,3 +71,12 @@ The gateway saved 464,450 writes, turned 85,550 away, and gave no wrong answer. 
 
 A member with key files pays a few branches for each request. In three alternate runs of `bench` on that machine, the client took 88.0, 99.3 and 99.6 µs of processor time for a write before the change,
 and 99.2, 92.8 and 98.8 µs after it. The p99 was 110, 18 and 20 ms before, and 21, 34 and 16 ms after, which shows only the host's noise.
+
+## Details that the manual leaves out
+
+- An HSM may give only 2,000 signatures a second, so writes share them. A client lets two requests wait for the HSM, and the writes that come meanwhile go into the next request, up to `MaxBatch`. A write so waits for about three signatures at most.
+- A gateway logs one error, with the key's number and the cause, when a write or `/readyz` first finds that a key cannot sign. It logs another line when that key signs again.
+- White space around a PIN in a file, other than the line's end, is refused before it costs a try. A URI that holds a PIN is refused too.
+- The HSM signs each TLS handshake with a node, one at a time. One read-only session is enough to sign.
+- With a wrong PIN a gateway waits to start, so that no supervisor restarts it and uses up the tries. A login may take 10 s.
+- If a session expires or the module crashes, `tidewater-pkcs11` is started again, and usually nothing shows.

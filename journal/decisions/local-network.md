@@ -49,3 +49,9 @@ The test that moves every node to a new address failed twice, both times with a 
 2. The local network took its seeds from the nodes' cards, which keep the address of admission. That was a bug, and it now reads their settings.
 
 The same limit holds for a real profile that lies unused while every node is replaced. It needs a seed, and the manual says so.
+
+## Repeating a step of the founding
+
+- `member create` and `node create` write the card last. If either fails or is killed before that, run it again. Neither uses a folder that holds other keys.
+- An install also gives a node that has lost its `genesis.json` that file again. Only the first install founds a node's disk, and a founding node does not start before it. The genesis may lie anywhere, also in the node's folder.
+- In a folder that has run another ledger, the install fails and says what to remove.

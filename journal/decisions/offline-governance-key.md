@@ -13,3 +13,10 @@ The rules put no upper limit on a request's expiry, and a node takes a governanc
 
 The signer refuses an expiry that is over 8 days ahead by its own clock. Otherwise a preparer could get a signature for years, and hold a loosening of controls back until it suited.
 A signed draft cannot be recalled within its 7 days. That would take a new rule.
+
+## Details that the manual leaves out
+
+A draft holds the bytes to be signed and the whole proposal, but no description. `draft show` works out what the bytes do,
+and refuses a draft whose proposal is not the one that the vote names. What the vote would lead to today, and the guard on votes, are judged when you prepare it.
+
+The steps for a lost writer key also mend a profile whose key is revoked, or whose HSM dies between two drafts. The rotation then takes one more draft, to revoke the new key that it has given up.

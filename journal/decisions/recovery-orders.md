@@ -74,3 +74,23 @@ These are single runs on shared cores.
 | the same ledger, from a state | 18 s and 0.3 GB. The first start took 0.3 s. |
 
 **Left undone.** An installation throws away the state that its check has built, and the node builds it again. The simulator has no state on disk, so only the fault suite starts a base at one.
+
+## Details that the manual leaves out
+
+### The pool
+
+- The plan takes each stretch from whichever source has it, and committed entries outrank a log's uncommitted end. It needs some tens of megabytes in `TMPDIR` for each disk. A bucket lacks up to 262,143 of the newest entries.
+- The plan takes the fewest signers that suffice, and adds each owner of a new voter whose counter must be checked. It objects to each disk whose counter it has not read. If the owner is a signer, only that member sees the objection.
+- A base that starts at a state takes damaged rows from the pool's other states, or works them out from an older one. It carries each pooled disk's newest history, back to the start of its last full pack, and the hashes of all earlier packs.
+- A base keeps a request only whole, since its signature covers all its writes. A bucket has the rest of its last request, but a bare folder of packs may not, nor a bucket that only 0.5.0 has used.
+- A receipt can be invalid though the base holds its entry. Its certificate may cover entries that a deposed leader's have replaced in the base, or may be one of over a thousand that the order had no room to list. An anchor or export that ends there must be made again.
+
+### Cursors and forks
+
+An order that gives up one side of a fork names a position up to which both sides are the same, and every cursor past that counts as past the base.
+The members may not have known of a fork, and the last entries of a base may be a deposed leader's. So a cursor carries the root at the end of its page and some earlier ones, and any profile can compare those with the new nodes'.
+
+- A cursor goes on if the root of its page matches, on whichever side it was. Otherwise its reader keeps only what lies under the newest root that matches, and the error says that later events *may* be void. Undo them all the same, and the feed gives the saved ones again. That can be a whole page. It can be 16 times what was lost if a gateway has not itself given that cursor since it started.
+- A session, and a cursor of 0.5.0, have no roots of their own, so the profile keeps some. They count as past the base if one of those differs, or if they lie in its uncertified end and no root vouches for them.
+- A profile's roots show no fork that began after the last of them within the base. If you find a fork that the order does not name, have the readers of such cursors undo from where it began.
+- All that was read under an order is void once another order has replaced it.

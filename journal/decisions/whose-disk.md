@@ -45,3 +45,11 @@ A folder of 0.1.0 was taken for a copy if both a log and a base had changed afte
 last frame that needs no signature, may be zeroing a spare log, and then saves its bases. On real upgrades that hit 5 of 24 nodes stopped with SIGTERM, and none
 that were killed. It halted 1 of 3 upgrades in which only a majority came back, and stalled all 3 rolling ones, since such a node did not count towards the new majority.
 Now a spare log does not count, and a log may change within a second of the counter if the bases follow it. A copy would have to come as soon, and in that order.
+
+## What follows a vouch
+
+- After `volumes`, the node goes on with the folders that it finds, and catches up like any node with an empty or old disk.
+- After `disk`, it trusts that folder, and votes by it.
+- After `counter`, it votes only for a log that has all that its counter remembers, and counts once it has caught up with that log.
+
+The command refuses a statement that the counter or the labels show to be false, as for a copy of another node's `data/`, and one that the node does not need. Your statement holds until the node counts again.
