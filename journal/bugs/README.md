@@ -699,6 +699,7 @@ Founding, votes, the guard on votes, and members' keys.
 - [The rotation of a revoked key gave a key that could only read, and said nothing](governance/trade4-rotation-drops-limits.md)
 - [The rotation of a revoked key that was never limited gave one that could only read](governance/dev6-rotation-drops-unlimited-keys-rights.md)
 - [Settings that could not work were accepted with no word](governance/settings-accepted-with-no-word.md)
+- [Two runbooks left a member without its key for sealing](governance/runbooks-lacked-the-seal.md)
 
 ## Audit
 
