@@ -35,3 +35,20 @@ lost salt. So where the typed terms and the file's differ, the client first look
 
 The parties are not compared, since a name is never taken for a member's. Only the issuer can [tie `--original-from` to the issue](../bugs/trade/swift-messages-gave-wrong-shares.md). An approver does not check an amendment's cap.
 A scan or a PDF of an MT700 is any other file.
+
+## Each field, and its corner cases
+
+An approver who gives the file checks it again, all but an amendment's cap.
+
+| term | field | |
+|---|---|---|
+| number | 20 | An MT707 may have it in 21 or 23. |
+| expiry | 31D, or the older 31E | That day's end in UTC. You may give a time that day, or up to 12 hours later. |
+| tolerance | 39A, upward | Without it, 0. You must give it if goods, conditions or narrative then say, for example, "about" or "tolerance". With 39C, you may give more. |
+| amount | 32B | `--original-from` reads it from the issue's MT700, and refuses another currency. The issuer must give the same bytes. Others cannot test that, and need `--original` once an amendment is proposed. |
+| new amount | 32B adds, 33B takes off, the older 34B states | After an earlier amendment, give `--amount`, and the tolerance unless 39A has it. They must fit the cap in force. `--percent` is refused. |
+| amendment | 26E | An MT707 applies once. A changed copy is known only if the ledger has had that many amendments. |
+
+An MT707 changes only what it names. An amending MT700 restates every term. Parties are never read.
+
+A message is blocks, bare fields or a printout, up to 1 MiB. It is refused if cut off, beside another credit's, or unclear, like `USD537,000` or a term in the middle of a line. Bare fields do not show a cut between two of them.

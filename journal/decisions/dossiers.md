@@ -31,3 +31,11 @@ The page shares no code with Go by design. It follows only the holder and the st
 
 It is JSON with the document in base64, and no zip, because both verifiers already have a strict reader for that, and an archive brings names, paths and bombs. It carries no file name, since nothing would prove one.
 The receipts share one lineage, which can be megabytes. They do not share a certificate, since a node proves an entry only under its newest.
+
+## Finer points
+
+Packing loses no proof. An earlier certification is kept beside the file, as the receipt `NAME.at-POSITION.json`. The whole earlier dossier is kept under such a name if the new one is not proved to continue it, as after a recovery.
+
+A history that is too long, or partly lost, is found out before a certification is saved. An error after that names the certification's position. Of an issuance request, a dossier holds only the transport document, since nothing proves the rest.
+
+`--max-age` takes the certification's date, or its signer's clock if that is far earlier. A certification is of a bill's number, and an amended bill keeps its number, which is why a fresh one cannot vouch for a void document.

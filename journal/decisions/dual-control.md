@@ -60,3 +60,18 @@ alternately, 23 times each, with `-benchtime 1x -writes 30000 -bills 10000`, on 
 
 Every difference is inside the noise, so we also counted instructions of `trade`'s `BenchmarkApply` under Cachegrind. A record takes 113 more, an issue 198 and an endorsement 226.
 They are spread over a dozen tests of new fields, and fit the 14 ns of `Ahead`. That is about 0.3% of a follower's time for a write. It is work ahead, and not work in order.
+
+## Finer points
+
+A revoked key keeps its limits for a later `key rotate` while at most 16 of the member's keys have any. Under version 4 it keeps them only until the next change of controls.
+
+To present or certify a bill that has changed since the filing takes a new reference. Cancelling an instruction also ends its drafts. A token with `--governs` takes no other flag, since it could lift its own key's limits. While the gateway cannot read a token's file, it answers 503 with the rule `tokens`.
+
+The events on an instruction:
+
+| `instruction …` | who | needs | effect |
+|---|---|---|---|
+| (the write itself) | a key that may write it | the other rules allow it now; it needs approval | The client files it as an instruction, `waiting`. The document does not change. |
+| `approve` | another key, which may approve it | waiting; the key that filed it is live, and may still write it; the other rules allow it now | The write is saved, and names both keys. The instruction is `approved` for good. |
+| `cancel` | the key that filed it, or one that may write or approve it | waiting | `cancelled` |
+| `renew` | a key that may write it | waiting or cancelled | `waiting`, as filed by this key |

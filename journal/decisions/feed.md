@@ -43,3 +43,40 @@ A stalled stream held a page, its decoded events and their JSON, twice over. It 
 needs a stamp in the folder, which then differs from a fresh export's. So it hashes everything, from the bottom up: a bundle that agrees
 with its tile of hashes is taken as sound, any other is fetched, and nothing is replaced until the root comes out right. If it does not,
 both files were changed together, and a second pass fetches all. `--new-only` is for an hourly job on a large folder.
+
+## Finer points
+
+Who is awaited for what, in the lists:
+
+| list | holds |
+|---|---|
+| held | bills that the member holds, until they are accomplished, void, replaced or on paper; open credits to which it is a party |
+| `--issued` | every bill that a carrier has issued, in any state, in order of number; a successor gets each carrier's on pages of their own |
+| `--awaiting`, for a carrier | its surrendered bills |
+| for the recipient of an offer | the bill, until it is taken, and again if the holder agrees to unwind the offer |
+| for a holder | its bills whose offer against payment has been taken |
+| for an advising bank, or one named by `--confirming` | credits that it has yet to advise or confirm |
+| for a beneficiary or confirmer | credits with an amendment that it has yet to answer |
+| for the issuer, the nominated bank, and one that had confirmed by then | drawings that are presented; a late one awaits the issuer alone |
+| for the issuer and, unless it is late, the confirmer | drawings that only other banks have refused |
+| for a presenter | its drawings that are refused |
+| for a bank that honoured | its drawings that are not settled, and those whose bills it may keep since the issuer has disputed |
+| for the issuer and the confirmer | drawings whose bills wait for their reimbursement, until they dispute |
+
+The feed cannot tell where the copy of a `copytruncate` ended, so once its file
+has been emptied it says so, and gives every event that the file held again. It notices that by a small file beside the cursor, whose name ends in `.output`.
+A file that you have removed, or that the shell's `>` empties, causes no repeat.
+
+A cursor names its ledger and whose feed
+it is, and is refused anywhere else. `--from N` starts at a bare position, which is refused only if it is past the ledger's end.
+Beside the cursor, a file whose name ends in `.given` records how far events have been handed out. After a recovery the feed is refused if any of those
+may be void, even if they were never marked as done. `feed done` then refuses a position that the feed has not given since.
+If a position was given both before and since, its mark may come from an old reader, so the command says that and leaves the cursor. Once no old reader runs, remove the file that ends in `.void`, and such marks count again.
+If a cursor from before the recovery has no `.given`, as 0.4.0 wrote none, a piped feed is refused. Go on as the error says. No mark counts then until you have stopped the old reader, and removed the file that ends in `.unknown`.
+
+For entries from before version 3 of `apply`, the node reads the bill's earlier entries to learn who had it. It cannot serve that part of a feed while it lacks one of those entries.
+If the members have accepted that entry's loss, the node cannot tell who got the bill by it. So that nobody is left out, it may then give the bill's later events from before version 3 to any member, and nodes can differ in that.
+
+Each node keeps an index of the blocks of 256 entries that concern each member, and reads only those. So a feed from position 0 takes time
+in proportion to the member's own entries. A node that has just joined or been upgraded builds the index in the background, and reads every
+entry where it has none yet. Where thousands of bills were each moved dozens of times before version 3, every reading of that part also replays their moves.

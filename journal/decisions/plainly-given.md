@@ -88,3 +88,67 @@ format, and was not tried. `bill issue --file` does not watch its file, since th
 | JSON Lines | 11.1, 9.9, 11.1 | 6.6, 6.1, 7.0 | 0.59 |
 
 Reading everything first was expected to cost time, and it saved some. The likely cause is that writes which are all ready share fewer signatures. That was not traced.
+
+## The whole rule for one file
+
+| the file | its number | its title |
+|---|---|---|
+| a DCSA transport document that says which member its consignee (if straight) or its endorsee (if to order) is | its own | that member. A flag that names another is refused. `--blank` overrules it. |
+| one that names such a party but no member, names both kinds of party, or names nobody | its own | needs a flag |
+| one that may say more about its title than is read, as below | its own | needs a flag |
+| any other file, such as a PDF, a TradeTrust document, or JSON with only some of DCSA's fields | needs `--number` | needs a flag |
+| another of DCSA's messages, such as a booking | refused | refused |
+
+A sea waybill (`SWB`) is straight, and cannot be blank. It is refused if `isToOrder` is true. A document whose status is `VOIDED`, or one of surrender, is refused.
+So is one whose `isElectronic` is false, since its paper originals are the title to the goods.
+
+`bill issue --file` watches a file that is not JSON for a second, and exits 3 if it is still changing. In Go, `bulk.ReadWhole` does that.
+
+A `holder`, `consignee` or `endorsee` that stands beside `transportDocumentReference`, such as `"holder": "bank2"`, says so too.
+
+The title is read from `isToOrder`, `consignee` and `endorsee`. A transport document needs a flag if it also has any of these, and the error names the field:
+
+- `displayedToOrderText` or `onBehalfOfConsignee`, or an `other` party whose function is not `SCO`, `DDR` or `COW`;
+- a field that DCSA's schema does not have, at its top or in `documentParties`, a type other than `BOL` and `SWB`, or a status other than `DRAFT`, `APPROVED` and `ISSUED`;
+- a word such as "consignee", "consigned", "endorsed", "order", "bearer" or "negotiable" in any name or text, at any depth. "Purchase order" and
+  "good order" do not count. Nor does `termsAndConditions`.
+
+Other JSON gives no title, but it can refuse the terms that you give. A `transportDocumentReference` at any depth must be the given number. An `isToOrder` beside one at the top
+gives the kind. A coded party or a status counts as above, at the top and in `document`, `data` or `credentialSubject`. There `documentParties` may also be a list,
+with the `partyFunction` `CN` or `END`.
+
+DCSA's bookings, shipping instructions, issuance responses, amendments, surrender messages, endorsement chains, arrival notices, notifications and errors are known by a field of
+their own, such as `bookingStatus`, and are refused whatever the flags. A message that has no such field is "any other file".
+
+A bill that is saved gives its receipt to a repeat that names its terms, even if its file would now be refused. An issue that lacks its number or its title is always refused.
+
+A request has only DCSA's fields and terms such as `holder`. The receipt verifies with the document and with the request, but only the document itself can give good title: any file around it is `wrapped`.
+A plain issue ends no bill. So it refuses a request whose `transportDocumentReplacements` names any other bill than its own: use `bill replace`. If the old bills were never on this ledger, issue the `document` alone.
+A whole transport document among other fields is not issued, and `verify` exits 3 for it. Other JSON whose `document` is only a part of a transport document is issued whole. Some old receipts cover the whole request.
+
+## The whole rule for many files
+
+Without `--number-from-name`, the plan lists the folder's DCSA transport documents, with the terms that they state. With it, the plan lists the files that match the pattern, in
+any case, and numbers `A1.pdf` as `A1`. The pattern must spell out an ending, so that `A1.md5` and `A1.pdf.part` stay out. A name gives a number only if it holds nothing but letters,
+digits, `-` and `_`, so `A1 (1).pdf` gets none. Type such a number in, or delete the line. Lines with one checksum and different numbers are all refused.
+
+`bill plan` exits 1 if any line has a note, and writes the manifest all the same. It never writes over a file.
+
+The columns may come in any order, below a title of up to 19 lines, and be separated by commas, semicolons or tabs. Only `file` and `checksum` must be there. A column of your own is
+refused as a misspelling, unless `holder`, `consignee`, `endorsee` and `blank` are all there.
+Save the file as UTF-8 or UTF-16. A cell that a spreadsheet would take for a formula, a number or a date, such as `'00123`, begins with an apostrophe, which is no part of its text.
+Type one yourself before such a number, since only the file's name can show that a spreadsheet has dropped its zeros. A manifest has at most 1,000,000 bills and 256 MiB.
+
+A manifest is refused whole if a bill's line stands above the header, as it may after sorting, or if a quotation mark, such as a ditto mark, joins several cells or lines into one. A last line that stops in one of the bill's terms, with no line end, is refused too, since it may have been cut short.
+
+A folder of DCSA transport documents needs no manifest. Other JSON in it is refused. Hidden files, and those that are not JSON, are listed as skipped. Folders inside are not read.
+
+A line's number is its `number`, or else its document's `transportDocumentReference`, or else, with `--number-from-name`, its file's name. Paths
+are relative to the JSON Lines file. In the third form the whole line is the document, `holder` included, so it is refused if it also has a `file`
+or a `document`. A line has 64 MiB at most. After 1,000 lines in a row that cannot be read, or lack a number, a holder or a title, the rest are not read.
+
+The repeat that an unfinished run prints takes only the bills that it read. To add mended documents, run your own command again.
+That is always safe, from any of the member's profiles. Bills that were saved give their first receipts, even if they would now be
+refused as a copy, or since another document has their number. `--dry-run` cannot tell that, and lists those as refused.
+One that has been voided says "void since". A bulk issue never takes a void bill's number by itself: for that, give the line the
+`version` that `bill show` prints.

@@ -36,3 +36,21 @@ together with their platform counters.
 
 The monitor has a client for each node, which knows only the genesis. One shared client would adopt one lineage, and then
 discard a rival's certificates as bad answers.
+
+## What a receipt file may replace
+
+No node can give back a receipt's salt, an entry that the ledger has lost, or a certificate from the other side of a fork. So a receipt is
+replaced only by one that is proved to say as much. `--receipt` and `--receipts` sync each file, lock any that they replace, and treat what is there like this:
+
+| the file holds | what happens |
+|---|---|
+| nothing | The receipt is stored. |
+| the same entry's receipt | It keeps its salt. The repeat of a write leaves its certificate. `receipt` and `history` renew the certificate once the new one is proved to extend it. If it does not, the file stays, and the command saves the proof of the fork. |
+| the same entry's receipt, under a later certificate than the node or export has | `receipt` and `history` keep that as `NAME.at-POSITION.json`, and say so. |
+| a valid receipt for another entry at the same position | That proves a fork. The file stays, the new receipt goes to `NAME.at-POSITION.json`, and the command fails. |
+| another entry's receipt | That is kept as `NAME.at-POSITION.json`, and the command says so. If it has a salt, `receipt` and `history` refuse instead. |
+| anything else, such as a receipt that was spoilt on its way | The command refuses. |
+
+The folder is tried before anything is saved. It may be on a Windows or NFS share, if that has locks.
+
+No `--out` replaces a receipt, an anchor, a genesis, a key, or a file in the folder of a profile, a node, a platform or an export.

@@ -69,3 +69,17 @@ It keeps no progress file: a rerun sends the same writes, and the ledger is the 
 another, so that the first of two with one number would win. For 10,000 DCSA documents in a JSON Lines file, on three local nodes and a
 machine under heavy other load, that took 2.6 and 2.8 s (a91295e). Parsing in parallel, and handing only the claim on a number from
 each document to the next, takes 0.9 and 1.1 s.
+
+## Corner cases of a repeat
+
+`bill take`, `credit accept` and `credit confirm` demand a version if others have stated terms twice, or made over 16 changes, since the member's own last change other than `advise` and `confirm`. An event of a drawing raises the version of each bill that it locks, moves or frees.
+
+| case | what happens |
+|---|---|
+| `bill issue` | It takes a new number or a void bill's, and a rerun gives the first receipt. `--version 0` takes only a new number. |
+| `bill issue` of a void or replaced bill's own document | A wrong call, which names one `--version` for the old receipt and, if void, one to issue it again. A successor, or a member with replaced keys, gets that for any document, since its salt secret may differ. |
+| `reimburse` that is filed for approval | If the confirmer reimburses first, file it again with `--to-confirmer`, under a new reference. |
+| `present --ref` | It takes the bills as they are, so one that cannot be presented gives "not now". `--bill-versions` makes the answer final. |
+| `--ref` with no `--drawing` | It means the drawing that the reference was saved with, or else the credit's only one. If the rules refuse that, it is a wrong call: name the drawing for an answer that stands. |
+| a command that failed before it could read the version | The printed command has `--attempt`, so that all its runs use the version that the first one reads. |
+| a command that read a file or a pipe | The printed command has `--input`, a digest. With other bytes it is a wrong call. |

@@ -49,3 +49,9 @@ Four nodes and an SDK client shared three cores of a busy machine. Calls named b
 Sealing an issue takes 109 µs and its first opening 110 µs, nearly all in the proof. Sealing a transfer takes 4.3 µs. The first lookup by number fills the book, which took 1.5 to 3.1 s for 20,500 bills. The rules' benchmark of clear writes did not move.
 
 The aim was a p99 within 1.2 times that of clear writes, with 12 voters at the peak. That has not been measured, and the runs above miss it. In them the client's sealing competes with the nodes for cores.
+
+## Finer points
+
+Only a party finds a document by its number, from its client's book, which a new profile first fills from the feed. A write on a document that has just arrived seldom waits for that. Lists are in order of sealed id.
+
+A grant to a member that no write names travels in a note, whose instruction tells an approver to whom it grants. A twin arises only if one of the two documents is clear, or across a change of the issuer's number key. A member that sealed with `--only-read` begins to issue sealed documents with `--new-number-secret`. A successor without the leaver's seeds asks for grants, and with them can grant in the leaver's name.

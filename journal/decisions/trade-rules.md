@@ -56,3 +56,32 @@ write's reference.
 
 Drawings and caps are both rounded down, since a sum of floors never exceeds the floor of the sum. Rounding to nearest fails on
 sixths: six of 166,666,667 pass the cap. A drawing of zero billionths is allowed for the same reason.
+
+## Every rule that can say "not now"
+
+| rule | until |
+|---|---|
+| `future-version`, `not-found` | the document or drawing gets there |
+| `unknown-member` | a vote admits it |
+| `over-cap`, of an honour | an amendment raises the cap |
+| `not-expired`, `open-drawings` | time passes, or the drawings end |
+| `not-disputed` | the issuer disputes, or 14 days pass |
+| `not-holder`, `wrong-bills` | the drawing's bills move, by an honour or a reimbursement |
+| `not-party` | the bank confirms, or the member becomes a party to the bill |
+| `wrong-state` | the drawing is honoured, and so can be settled or answered; or it is refused, and so can be returned; or the bank confirms; or the confirmer reimburses |
+| `not-successor` | a vote makes the signer the successor. A write that the other rules would then refuse is refused at once. |
+| `same-party`, `already-paid`, `conflict` | a vote names another successor, if only succession makes the two members one |
+| `offered`, `offer-binds` | the offer lapses. **A write that you keep repeating is saved then.** |
+| `not-permitted` | the write comes under a key that is allowed it |
+| `awaiting-approval`, `instruction-cancelled` | a second key approves it, after a renewal if it was cancelled. Nodes say `needs-approval`, and the client then files the write. |
+| `other-approval` | do not wait: the write is saved, with another approval than this copy has. Only `Write` and `Submit` pass this on, and the other calls fetch the receipt. |
+| `apply-version`, `unknown-op` | a vote puts a later version in force |
+| `version-1-fault` | do not wait: no leader will save it |
+| `clocks-disagree` | the signer's clock and the voters' agree on the deadline |
+| `past-expiry`, `offer-lapsed` | do not wait: the time has passed. Only a vote that undoes a leap lifts it, or a new leader in the same moment. To end an offer for good, decline or retract it. A deadline that passed before version 6 or a recovery refuses. |
+
+Every other rule refuses. `same-key` and `filer-revoked` refuse only the approval of one version of an instruction, and a renewal makes a new version.
+
+Clients round drawings and caps down to a billionth, so drawings that add up to the exact amount always fit. Each can hide under one cent on a credit of 10 million. A cap of less than a billionth is refused.
+
+An honour is marked `waived` if that bank had itself refused, or if the issuer honours after any refusal.

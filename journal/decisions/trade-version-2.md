@@ -74,3 +74,32 @@ later entries do not name the endorsee. They are in the manual, and the test fai
 
 A wide run, of 700,000 states, raised one false alarm: a credit that only its payer could let end, where that payer was the
 issuer's own successor. The law now counts the two as one party there too, and a small world keeps the case.
+
+## What is left of version 1, and of a member that leaves
+
+Version 1 lets any of a credit's banks honour any drawing, and only the first refuse it. It lets the nominated bank confirm unasked, a party reject an amendment that it has accepted, and the issuer
+issue a credit that has expired or close one under a pending extension. Only the presenter withdraws, a credit ends only once its honoured drawings are settled, and a member that has left cannot be named, reissue, present or honour.
+
+It also allows a surrender without the title, a new issue to another party than the one that surrendered, and a second payment for a bill. An audit accepts these, but the leader answers "not now" (`version-1-fault`).
+
+Its rows record no payment and no refusing bank, so the leader reads those from the old entries, even after the vote.
+
+- A bill is not presented or paid for while the leader lacks one of its entries (`busy`), or if two of its changes in a row are lost. It can still be transferred and surrendered.
+- A bill that was paid for under version 1 cannot be replaced, and one with 64 such payments gets no more.
+- If the issuer or the confirmer refused a drawing, or that cannot be read, no other bank may answer it.
+- A bill that was surrendered without the title is issued again only to its owner, or to the same holder with the same owner.
+
+| it may | it may not |
+|---|---|
+| transfer, endorse, release, return and surrender | pledge, add a note, certify, or write a record |
+| offer a bill, say `paid`, and decline, retract or unwind an offer | take an offer, unless it holds the bill or has its title |
+| get a bill whose offer it took before it left, or that is returned to it | |
+| be named on a bill that it holds or has the title to | be named on any other bill, or in a new credit |
+| answer a surrender, and issue a void bill again | issue a new bill or credit, or replace a bill |
+| present as beneficiary, and honour as issuer or confirmer | present for another, or honour as the nominated bank |
+| change its controls, and file, approve and cancel instructions | |
+| answer an amendment, cancel, refuse, withdraw, settle, reimburse, dispute, keep and close | advise, confirm or amend |
+
+- A reference that the leaver has used on a document gives the successor a conflict there, which in its own name is only "not now". Give a new write a new reference.
+- For a leaver that is a beneficiary, the successor may also present a bill that it holds in its own name for the same customer. If the ledger began before version 5, the reference must then begin with `own-bill:`.
+- The two count as one party. So a successor cannot honour what it presented for another, repay itself, dispute its own honour, or be paid for a bill that the leaver was paid for.
