@@ -29,8 +29,8 @@ type lateCase struct {
 }
 
 func lateCases() []lateCase {
-	lossy, strands := threeRegions(), threeRegions()
-	lossy.LossPercent, strands.NoDatagrams = 0.1, true
+	strands := threeRegions()
+	strands.NoDatagrams = true
 	const second = time.Second
 	narrow := func(m *regions.Map) Config {
 		return Config{Config: load.Config{Seed: 400003, Rate: 1000}, Scenario: "narrow", Voters: 5, Duration: 25 * second, Map: m}
@@ -45,9 +45,6 @@ func lateCases() []lateCase {
 		}},
 		{issue: "refusals-after-failover", worst: 40 * second, config: Config{
 			Config: load.Config{Seed: 2, Rate: 25_000, Batch: 1000}, Scenario: "bare-majority", Voters: 12, Duration: 16 * second, Map: threeRegions(),
-		}},
-		{issue: "slow-after-a-liar", worst: 10 * second, config: Config{
-			Config: load.Config{Seed: 77, Rate: 500, Batch: 4}, Scenario: "dishonest", Voters: 4, Duration: 45 * second, Map: lossy,
 		}},
 		{issue: "slow-after-policer", worst: 10 * second, config: Config{
 			Config: load.Config{Seed: 1, Rate: 2000}, Scenario: "policed", Voters: 7, Duration: 20 * second, Map: threeRegions(),
@@ -83,8 +80,11 @@ func TestLateWritesStayFixed(t *testing.T) {
 	if !*lateWrites {
 		t.Skip("it needs -faults.late")
 	}
+	lossy := threeRegions()
+	lossy.LossPercent = 0.1
 	for name, config := range map[string]Config{
-		"creep": {Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6},
+		"slow-after-a-liar": {Config: load.Config{Seed: 77, Rate: 500, Batch: 4}, Scenario: "dishonest", Voters: 4, Duration: 45 * time.Second, Map: lossy},
+		"creep":             {Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if report, dir := playLate(t, config); len(report.Violations) > 0 || len(report.Faults) == 0 {
