@@ -110,3 +110,43 @@ func TestAClientWithABacklogDoesNotGoFromOneSlowNodeToTheNext(t *testing.T) {
 		}
 	})
 }
+
+// n2 is near and stuck. n1 is the first to show that the ledger works, but n3 is nearer, and so takes the backlog.
+func TestAfterAnOutageAClientDialsTheNodeThatItWillGoTo(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.near = farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": farTrip / 2}
+		c := f.open("", client.Options{MaxBatch: 1})
+		time.Sleep(time.Second)
+		f.elect("")
+		time.Sleep(time.Second)
+		c.Submit(t.Context(), records(100), func(int, *client.Saved, error) {})
+		time.Sleep(3 * time.Second)
+		first, links := "", map[string]int{}
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				if call.node == "n2" {
+					return
+				} else if call.answer(f.save(q)); first == "" {
+					first = call.node
+					for _, conn := range f.conns {
+						links[conn.node]++
+					}
+				}
+			}
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindGet && call.node == "n3" {
+					time.AfterFunc(farTrip*3/4, func() { f.change(func() { call.reply(&protocol.GetReply{}) }) })
+				}
+				return call.Kind == protocol.KindGet && call.node != "n1"
+			}
+		})
+		f.elect("n1")
+		save(t, c, record(-1))
+		f.change(func() {
+			if first != "n3" || links["n3"] < 3 {
+				t.Errorf("the backlog went to %s, with these connections: %v", first, links)
+			}
+		})
+	})
+}

@@ -90,7 +90,7 @@ Elections, replication, changes of the voters and ledger time.
 - [The waits for leaders that fall silent in a row add up (open)](consensus/faults-in-a-row.md)
 - [Ledger time follows the voters' wrong clocks if no member knows better](consensus/most-clocks-wrong-without-members.md)
 - [Pipes that are bad for every node can cost an election (open)](consensus/needless-elections-on-narrow-pipes.md)
-- [Writes are late after a leader that has lied falls silent (open)](consensus/slow-after-a-liar.md)
+- [Writes are late after a leader that has lied falls silent](consensus/slow-after-a-liar.md)
 - [A leader whose links turn fairly slow leads on for 3 s](consensus/slow-leader-leads-on.md)
 - [After a leader died in a flood, its heirs resigned in turn and nothing committed](consensus/core7-leaders-resign-in-turn.md)
 
@@ -479,7 +479,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A saved write that was sent again was called "not saved"](client/saved-repeat-called-not-saved.md)
 - [A program was answered from before what another had just shown it](client/session-not-in-profile.md)
 - [A session that two programs shared went backward](client/shared-session-goes-back.md)
-- [After an outage a client stays with a near node whose line is narrow (open)](client/slow-near-node-after-outage.md)
+- [After an outage a client stays with a near node whose line is narrow](client/slow-near-node-after-outage.md)
 - [A refusal ended as "unconfirmed" just after nodes had restarted](client/refusal-unconfirmed-after-restarts.md)
 - [A client with a slow clock waited 3 s for its first write](client/slow-clock-and-hanging-dials.md)
 - [One lying node could block a client's session for good](client/refusal-position-blocks-session.md)

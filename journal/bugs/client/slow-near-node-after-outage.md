@@ -32,9 +32,15 @@ The backlog then needs 0.5 s more, for connections to a far node. To leave soone
 **Test.** `TestAfterAnOutageAClientLeavesANearNodeThatHasNoRoomForNewWrites` plays the case on fake nodes with exact time.
 `scripts/long-checks near-node` plays it on real ones. Its margin is thin: at a load average of 76 it gave 2.01 s.
 
-## It is open again
+## It opened again
 
 The fix left little slack. When CI first ran the script on 8 cores of its own, it gave 1.83 s, and in the next run 2.11 s. It is no new fault: run side by side on busy cores, 0.5.0 gave 2.01, 2.03 and 1.82 s, and this release 2.06, 2.02 and 1.82 s.
 The client now probes the others, and dials the first that answers, while it still gives the near node time to warm up. One run before that change gave 2.04 s, and one after it 1.93 s, which is too little to close the case.
-`scripts/long-checks near-node` still holds the script to 2 s, and so often fails. CI also runs it, as an expected failure with a ceiling of 3 s.
-A second reader, a model that did not write this change, noted that CI alone would not notice if the fix above were undone.
+
+## Closed
+
+A trace showed why the runs fell into two groups. The client dialled the far node that had answered its probe first, but then moved to the one that seemed nearest.
+Where those differed it had one connection for its backlog, and waited a round trip for more: 1.83 and 1.89 s, against 1.64 s. It now dials the nearest.
+Five runs on three cores of a busy machine then gave 1.57 to 1.65 s, and a sixth 1.74 s.
+
+`TestAfterAnOutageAClientDialsTheNodeThatItWillGoTo` fails without that. CI holds the script to 2 s again.

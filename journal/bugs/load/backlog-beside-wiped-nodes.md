@@ -16,3 +16,5 @@
 **Cause.** Links and the election leave 0.8 s for the backlog, and it took 1.5 s. The leader's silence suggests that it was starved beside the wiped nodes, but that was not shown. No fix was tried.
 
 **Test.** The script `backlog-beside-wiped-nodes` is that run. CI leaves it out for its length.
+
+[The changes to the drain](../../decisions/cold-start.md) have not closed it: one run on 8 cores, at a load average of 20, gave 2.74 s. Its last write left the client only 1.9 s after the heal, so the client's window for old writes is the next thing to trace.
