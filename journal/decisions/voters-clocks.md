@@ -52,6 +52,42 @@ During a hold they can delay the deadlines of the next 5 minutes.
 Release 0.5.0 was also right with only one right member. So one is enough once the voters are over 5 minutes behind the log's dates, as far as those dates go, and until a vote takes time back.
 After fast voters are set right, one machine that stays fast thus holds those deadlines up, and all votes but [those that end its say](../bugs/consensus/fast-member-blocks-its-removal.md), until it is set or has been gone for 10 minutes. `status` names its member. A dishonest node had that power already.
 
+## The finer rules
+
+The manual leaves these out. [`low` and `high`](../../docs/formats.md#clock-entries) are the range of the voters' clocks in the last clock entry.
+
+**Clocks**
+
+- One bad time server can move all running clocks at once. So a node whose clock goes over 30 s ahead within an hour warns, and counts on from the time before. It believes the jump after an hour or a restart, or at once if its clock had been behind ledger time.
+- The SDK signs the nodes' time if its own is within 5 s of that, so that a small error does not mark the machine. A client tells its clock every minute, and the nodes pass it on. A reading counts for 10 minutes after its client or its node has gone.
+
+**Deadlines**
+
+- A deadline is open only if `high` is not past it. The signer's clock and `high` get the 30 s of grace. A request's own expiry always goes by the date, so a request that was signed by fast dates can be saved for as long as they were fast.
+- A write that starts a deadline is "not now" if its signer's clock, or without one `high`, is over 30 s past its date. It is also "not now" if either is over 5 minutes behind the date, as after a leap. A proposal on time gets through a leap, and so does any proposal in a leap that no vote can undo.
+- A linearizable read has the leader move ledger time on first. A read has `clocks_disagree` if the reader's clock or the voters' contradicts its answer, or a member disputes it.
+- A slow signer among slow voters can use a deadline within its error, unless ledger time has passed it or a member disputes it. No member can dispute it if the dates have been slow since the founding, or since the end of an outage. In a bare majority, one slow voter can make them so.
+
+**Holds**
+
+- A call moves a hold only if the date has passed its deadline too. That costs one more round trip. In the first second after a majority is back the call waits, so that members can connect.
+- While two members' clocks are over 5 minutes behind the voters', even a small step is held.
+
+**Disputes**
+
+- One member alone can dispute only a deadline before the log's dates, and only until a vote undoes the leap.
+- For two members, the log's latest date includes any time that the leader has seen half of the voters reach. A restart forgets that time only within 5 minutes of the log's dates. A hold counts as 5 minutes of dates past `low`. Within the last 5 minutes the members dispute nothing past that date.
+- In the first second after a majority is back, a write waits if its deadline could be disputed. A read's `clocks_disagree` can come 2 s after the members have connected and the clocks have gone back.
+
+**Leaps**
+
+- After the vote, the next clock entry takes ledger time back to `high`, if it is over 5 minutes past that. It never goes to before the time that the last recovery set, or that the ledger had reached under version 5. A leap that no vote can undo holds up offers and the 14 days after an honour, until the clocks reach it.
+- An expired request stays so, since it signs the count of these votes. The leader drops every request that was numbered before the vote, so from then on writes need a [number](../../docs/wire.md#stray-copies), which clients of 0.5.0 do not give.
+- The vote undoes no refusal, because `offer-lapsed` and `past-expiry` are "not now" for every deadline that it could open.
+- A recovery takes ledger time to its planner's clock, if that is later. Fast dates in the log do not move it. Each signer objects if that time is over 10 minutes past its own clock.
+
+**Before version 6,** a follower refuses an entry that is dated over 10 minutes past its own clock and the voters' median, unless a certificate covers it or nothing has committed for 5 s. The first clock entry after the vote ends that.
+
 ## What else is worse than in 0.5.0
 
 - While half of the voters are fast, writes have fast dates, even beside right members. The receipt has the signer's clock too, and `--max-age` goes by that.
