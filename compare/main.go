@@ -4,6 +4,17 @@
 //	go -C compare run . --rows steady,most --repeats 3
 //
 // It is a module of its own, so that the product does not depend on etcd.
+//
+// A search runs all its trials on one cluster and can understate etcd, so check its answer on fresh clusters with
+// --rate. The two systems are set up as follows:
+//
+//   - Tidewater has its defaults: TLS, synced disks, and every signature and receipt checked. Its client is the SDK,
+//     with one connection for each member. A write is one of the traffic of 'tidewater bench', and takes 143 bytes an
+//     entry, or 71 in a batch. Failover is the SDK's.
+//   - etcd 3.7 has synced disks, no TLS, GOGC=400, GOMAXPROCS=6 and its default election timeouts. Its client uses
+//     gRPC to the leader, on 8 connections with at most 1,024 calls in flight. A write has 140 bytes of key and
+//     value, or 70 in a batch. Half of the writes go to new keys, and half to Zipf-distributed ones. For failover,
+//     every member is polled each 10 ms, and calls are sent again as soon as one leads.
 package main
 
 import (

@@ -1,6 +1,3 @@
-// Package faults checks Tidewater's promises from outside. It runs real clients against real node
-// processes while they fail, records all that the clients see, and has package check judge that.
-// docs/promises.md lists the promises, and docs/testing.md says how to run it.
 package faults
 
 import (

@@ -1,11 +1,3 @@
-// Package sim runs the production replica, ledger and apply over a faulty network, clock and disk,
-// all driven by one seed. It checks safety at every step. Then it stops the faults, leaves a bare
-// majority up, and demands progress. A seed replays exactly.
-//
-//	go test ./internal/lab/sim -run Seeds -seeds 100000 -v    # explore
-//	go test ./internal/lab/sim -run Seeds -from 123 -story -v    # tell the story of one seed
-//
-// The tests also tell hard cases as scripts, and plant bugs to see that they are caught.
 package sim
 
 import (

@@ -1,7 +1,3 @@
-// Package check judges the record of a fault run against the promises in docs/promises.md.
-//
-// It shares only parsers with the system under test. Trees and proofs are transparency-dev's,
-// signatures the standard library's, and votes and the rules of trade are worked out afresh.
 package check
 
 import (
