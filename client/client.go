@@ -108,6 +108,7 @@ type Client struct {
 	keyring      atomic.Pointer[sealing.Keyring] // nil if there are no seeds
 	sealing      atomic.Pointer[sealer]
 	loadingSeeds sync.Mutex
+	noPicksUntil atomic.Int64 // by elapsed
 	loadedSeeds  []byte
 
 	handshakeTurn chan struct{} // full while the credential signs for one; see handshakeKey

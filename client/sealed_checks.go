@@ -87,7 +87,7 @@ func (k *actionKeys) readEarlierPayments(ctx context.Context, state *checkedStat
 		if !slices.ContainsFunc(b.Paid, state.isRival) {
 			continue
 		}
-		first, err := k.sealer.stretch(ctx, Read{}, sealing.Name{Kind: trade.KindBill, ID: b.ID}, &b.History, 0, 1)
+		first, err := k.timeline().stretch(ctx, Read{}, sealing.Name{Kind: trade.KindBill, ID: b.ID}, &b.History, 0, 1)
 		if err != nil {
 			return err
 		}

@@ -259,7 +259,7 @@ func (s *sealer) openSpan(ctx context.Context, query Query, span *Span) error {
 	var events []Event
 	for i := 0; i < len(span.Entries) && s.keyring != nil && !query.NoKeys; i++ {
 		if e := span.Entries[i]; e.mayNameSealed() {
-			if event, err := e.Event(); err == nil { // The span's reader meets the error itself.
+			if event, err := e.undescribed(); err == nil { // The span's reader meets the error itself.
 				events = append(events, event)
 			}
 		}

@@ -26,13 +26,13 @@ func stateOf(f *trade.Followed) State {
 	return State{Credit: f.Credit()}
 }
 
-// tradeEvents returns the span's events of bills and credits, as the ledger has them.
+// tradeEvents returns the span's events of bills and credits, as the ledger has them, and with no descriptions.
 func (s *Span) tradeEvents() (events []Event) {
 	for _, e := range s.Entries {
 		if entry.KindOf(e.Bytes) != entry.KindWrite {
 			continue
 		}
-		event, err := e.Event() // the span's reader meets an error itself
+		event, err := e.undescribed() // the span's reader meets an error itself
 		if kind := trade.KindOf(event.Details.Op); err == nil && (kind == trade.KindBill || kind == trade.KindCredit) {
 			events = append(events, event)
 		}

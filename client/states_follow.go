@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 )
 
 // No node keeps the state that an old event left. So the client works it out, with the rules, from the document's events. A member's
-// feed lacks those from before a bill reached it, and they come from the document's history, each with a verified receipt.
+// feed lacks those from before a bill reached it, and they come from the document's history.
 
 const (
 	// maxFetched and maxMarks bound the work that one document's past can cost a page of a feed: the events fetched, and those passed over.
@@ -34,6 +35,7 @@ type track struct {
 	steps    []trackStep
 	done     int             // how many steps have their states
 	document *trade.Followed // after those
+	timeline timelineReader  // which may have some of its past at hand
 }
 
 // trackStep is an event, and the index of the document's state in its After. A drawing's state follows its credit's.
@@ -123,11 +125,35 @@ func (f *follower) follow(ctx context.Context, tracks []*track, known [][]byte) 
 			group.Go(func() error { return err }) // unless a track's error has ended ctx
 			break
 		}
+		var lacking []trade.Mark
 		for i, t := range open {
+			lacking = append(lacking, t.recentGap(rows.Values[i])...)
+		}
+		timeline := f.timeline.withPicked(ctx, lacking)
+		for i, t := range open {
+			t.timeline = timeline
 			group.Go(func() error { return f.finish(ctx, t, rows.Values[i]) })
 		}
 	}
 	return group.Wait()
+}
+
+// recentGap returns the events that a row lists itself, and that the track lacks for its remaining steps.
+func (t *track) recentGap(row []byte) []trade.Mark {
+	history, err := trade.DecodeHistory(t.kind, row)
+	if err != nil || t.isAtPresent(&history) { // finish meets the error
+		return nil
+	}
+	steps := t.steps[t.done:]
+	return slices.DeleteFunc(history.Recent(), func(m trade.Mark) bool {
+		_, isStep := slices.BinarySearchFunc(steps, m.Position, func(s trackStep, position uint64) int { return cmp.Compare(s.Position, position) })
+		return isStep || m.Position <= t.document.History().ChangedAt || m.Position > steps[len(steps)-1].Position
+	})
+}
+
+// isAtPresent tells whether nothing but notes has happened to a bill since its next step.
+func (t *track) isAtPresent(history *trade.History) bool {
+	return t.kind == trade.KindBill && slices.Contains(history.Recent(), trade.Mark{Position: t.steps[t.done].Position, Version: history.Version})
 }
 
 // start takes the steps that need nothing from a node.
@@ -151,8 +177,8 @@ func (f *follower) finish(ctx context.Context, t *track, row []byte) error {
 		return badRow(err)
 	}
 	history := present.History()
-	if t.kind == trade.KindBill && slices.Contains(history.Recent(), trade.Mark{Position: t.steps[t.done].Position, Version: history.Version}) {
-		for t.document = present; t.done < len(t.steps); t.finishStep() { // Nothing but notes has happened since.
+	if t.isAtPresent(history) {
+		for t.document = present; t.done < len(t.steps); t.finishStep() {
 			history.ChangedAt = t.steps[t.done].Position
 		}
 		return nil
@@ -236,7 +262,11 @@ func (f *follower) fetch(ctx context.Context, t *track, marks []trade.Mark) ([]E
 		ctx, cancel = context.WithTimeout(ctx, f.patience)
 		defer cancel()
 	}
-	return f.timeline.events(ctx, t.kind, t.id, marks, false)
+	timeline := t.timeline
+	if slices.ContainsFunc(marks, func(m trade.Mark) bool { return timeline.picked[m.Position] == nil }) { // as those on pages are
+		timeline = timeline.withPicked(ctx, marks)
+	}
+	return timeline.events(ctx, t.kind, t.id, marks, false)
 }
 
 // finishWithLater gives the remaining steps the state that the document has now. A credit is read again with the

@@ -36,6 +36,17 @@ type Event struct {
 
 // Event decodes an entry of kind entry.KindWrite, such as one from a feed. Unlike Span.Events, it opens nothing that is sealed.
 func (e Entry) Event() (Event, error) {
+	event, err := e.undescribed()
+	if event.Write.Op >= entry.FirstGovernanceOp {
+		event.Description = governance.Describe(event.Write)
+	} else if event.Kind != "" {
+		event.Description = trade.Describe(event.Write)
+	}
+	return event, err
+}
+
+// undescribed is Event without the Description, which costs more than all the rest.
+func (e Entry) undescribed() (Event, error) {
 	header, body, err := entry.ParseHeader(e.Bytes)
 	if err != nil {
 		return Event{}, err
@@ -49,10 +60,9 @@ func (e Entry) Event() (Event, error) {
 	}
 	op := event.Write.Op
 	if op >= entry.FirstGovernanceOp {
-		event.Description = governance.Describe(event.Write)
 		return event, nil
 	}
-	event.Kind, event.Name, event.Description = trade.KindOf(op).String(), trade.OpName(op), trade.Describe(event.Write)
+	event.Kind, event.Name = trade.KindOf(op).String(), trade.OpName(op)
 	event.Details, err = trade.ParseEvent(event.Write)
 	return event, err
 }
@@ -108,10 +118,36 @@ type timelineReader struct {
 	ledger interface {
 		Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
 		receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error)
+		pick(ctx context.Context, positions []uint64) map[uint64][]byte
 	}
+	picked map[uint64][]byte // see withPicked
 }
 
-func (c *Client) timeline() timelineReader { return timelineReader{c} }
+func (c *Client) timeline() timelineReader { return timelineReader{ledger: c} }
+
+// withPicked returns a reader that has the entries at some places at hand, as far as it could pick them. Their events
+// then come with no receipt, key or description.
+func (r timelineReader) withPicked(ctx context.Context, marks []trade.Mark) timelineReader {
+	if len(marks) > 0 {
+		positions := make([]uint64, len(marks))
+		for i, mark := range marks {
+			positions[i] = mark.Position
+		}
+		r.picked = r.ledger.pick(ctx, positions)
+	}
+	return r
+}
+
+// pickedAt returns the event at a place if it is at hand, and of the document. Otherwise a receipt will tell what is wrong.
+func (r timelineReader) pickedAt(kind trade.Kind, id string, mark trade.Mark) (_ Event, found bool) {
+	stored, found := r.picked[mark.Position]
+	if !found {
+		return Event{}, false
+	}
+	event, err := Entry{Position: mark.Position, Bytes: stored, Key: UnknownKey}.undescribed()
+	event.Version = mark.Version
+	return event, err == nil && event.Details.Touches(kind, id)
+}
 
 // marks returns the places of a document's events from the first up to end, counting from 0.
 func (r timelineReader) marks(ctx context.Context, read Read, key []byte, h *trade.History, first, end uint64) ([]trade.Mark, error) {
@@ -156,6 +192,10 @@ func (r timelineReader) events(ctx context.Context, kind trade.Kind, id string, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for i, mark := range marks {
+		if event, found := r.pickedAt(kind, id, mark); found {
+			events[i] = event
+			continue
+		}
 		group.Go(func() (err error) {
 			if events[i], err = r.eventAt(ctx, kind, id, mark, checkKey); isLost(err) {
 				losses[i], err = err, nil

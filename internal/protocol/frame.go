@@ -59,6 +59,7 @@ const (
 	KindAfter     // After, WriteReply
 	KindDate      // JSON: Date, no body
 	KindReview    // Review, WriteReply
+	KindPick      // Pick, PickReply
 )
 
 // What a node sends.

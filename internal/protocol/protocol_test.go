@@ -51,6 +51,8 @@ var formats = []struct {
 	{&Scan{fresh, []byte("p"), []byte("pa"), 10}, reparse(ParseScan)},
 	{&ScanReply{Size: 3, Time: 4, More: true, Rows: []Row{{[]byte("k"), []byte("v")}}}, reparse(ParseScanReply)},
 	{&Entries{From: 1, Limit: 2, Member: "bank1", Wait: time.Second}, reparse(ParseEntries)},
+	{&Pick{Positions: []uint64{1, 1 << 40}}, reparse(ParsePick)},
+	{&PickReply{Picked: []Picked{{[]byte("e"), hashes}, {}}, Certificate: certificate}, reparse(ParsePickReply)},
 	{&Events{Entries: Entries{From: 1, Limit: 2}, MaxBytes: 3}, reparse(ParseEvents)},
 	{&EventsReply{EntriesReply: EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Proof: hashes, Certificate: certificate}, Keys: []uint32{2}}, reparse(ParseEventsReply)},
 	{&EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Positions: []uint64{4}, Proof: hashes, Certificate: certificate}, reparse(ParseEntriesReply)},

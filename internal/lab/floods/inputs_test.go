@@ -99,6 +99,13 @@ var inputs = []input{
 	{kind: protocol.KindReceipt, name: "megabytes of a wrong session", fails: protocol.CodeUnavailable, body: func(*flooder, *rand.Rand) protocol.Body {
 		return protocol.JSON(protocol.Receipt{MinSize: never, Document: make([]byte, entry.MaxRequestSize*3/4)})
 	}},
+	{kind: protocol.KindPick, name: "most old entries", body: func(f *flooder, random *rand.Rand) protocol.Body {
+		call := &protocol.Pick{}
+		for range protocol.MaxPicks {
+			call.Positions = append(call.Positions, f.old(random))
+		}
+		return call
+	}},
 	{kind: protocol.KindConsistency, name: "two old sizes", body: func(f *flooder, random *rand.Rand) protocol.Body {
 		a, b := f.old(random)|1, f.old(random)|1
 		return protocol.JSON(protocol.Consistency{OldSize: min(a, b), NewSize: max(a, b)})

@@ -107,6 +107,8 @@ func (r *rights) confine(frame protocol.Frame) error {
 	case protocol.KindEvents:
 		call, err := protocol.ParseEvents(frame.Body)
 		allowed = err != nil || call.Member == r.reader
+	case protocol.KindPick: // It gets receipts instead, each of which is judged by its entry.
+		allowed = false
 	}
 	if allowed {
 		return nil

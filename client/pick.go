@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// To work out states or find keys, the client needs many old entries, but keeps no receipts for them. So it picks them in one
+// call, with their proofs. journal/decisions/the-lookout.md says what that gains.
+
+const (
+	// pickPatience is how long a pick may take. Receipts can do all that it does.
+	pickPatience = time.Second
+	// pickRest is how long the client goes by receipts alone after a pick has failed, as at nodes of 0.5.0, or for a member that has left.
+	pickRest = 10 * time.Second
+)
+
+// pick returns the proved entries at some committed positions, but for those that it cannot get so cheaply.
+func (c *Client) pick(ctx context.Context, positions []uint64) map[uint64][]byte {
+	picked := make(map[uint64][]byte, len(positions))
+	slices.Sort(positions) // Neighbours share a node's reads, and the client's hashing.
+	for rest := slices.Compact(positions); len(rest) > 0 && c.elapsed() >= time.Duration(c.noPicksUntil.Load()); {
+		some := rest[:min(len(rest), protocol.MaxPicks)]
+		proved, err := inOneEra(c, func(order *receipt.Trust) ([]protocol.Picked, error) { return c.pickUnder(ctx, order, some) })
+		if err != nil {
+			if ctx.Err() == nil {
+				c.noPicksUntil.Store(int64(c.elapsed() + pickRest))
+			}
+			break
+		}
+		reached := len(some)
+		for i, p := range proved {
+			if len(p.Entry) > 0 {
+				picked[some[i]], reached = p.Entry, i+1
+			}
+		}
+		rest = rest[reached:] // The node may have run out of room or time.
+	}
+	return picked
+}
+
+func (c *Client) pickUnder(ctx context.Context, order *receipt.Trust, positions []uint64) (proved []protocol.Picked, err error) {
+	ctx, cancel := context.WithTimeout(ctx, min(pickPatience, c.options.Timeout/4))
+	defer cancel()
+	q := question{kind: protocol.KindPick, body: &protocol.Pick{Positions: positions}, node: c.options.Node, order: order}
+	err = c.ask(ctx, q, func(_ *link, body []byte) (err error) {
+		proved, err = c.checkPicked(positions, body)
+		return err
+	})
+	return proved, err
+}
+
+func (c *Client) checkPicked(positions []uint64, body []byte) ([]protocol.Picked, error) {
+	reply, err := protocol.ParsePickReply(body)
+	if err != nil {
+		return nil, err
+	} else if len(reply.Picked) != len(positions) {
+		return nil, fmt.Errorf("it has %d entries for %d positions", len(reply.Picked), len(positions))
+	} else if err := c.verifier.Check(c.verifier.Intern(reply.Certificate)); err != nil {
+		return nil, err
+	}
+	var checker merkle.Checker
+	for i, p := range reply.Picked {
+		if len(p.Entry) == 0 {
+			continue
+		} else if err := checker.Inclusion(merkle.LeafHash(p.Entry), positions[i], reply.Certificate.Size, p.Path, reply.Certificate.Root); err != nil {
+			return nil, err
+		}
+	}
+	return reply.Picked, nil
+}
