@@ -139,6 +139,8 @@ type Query struct {
 	LongCursor bool
 
 	pin *atomic.Pointer[pin] // see Pin
+	// anyRoster takes a page from a node that is behind the session, though that may lack the events of a member that has just been succeeded.
+	anyRoster bool
 
 	unhandled *func() uint64 // see Lagging; a pointer, so that queries can be compared
 }
@@ -208,6 +210,9 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 		return nil, err
 	}
 	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: floor}
+	if query.anyRoster {
+		page.minSize = 0
+	}
 	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
 	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
 	if query.From < page.minSize {
