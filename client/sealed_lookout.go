@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client/internal/book"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
@@ -144,8 +145,12 @@ func (s *sealer) lookOut(ctx context.Context, from uint64, hurry <-chan struct{}
 // openGranted opens and returns the documents whose keys others have granted in a page. An issuer's own are left out, since their numbers give their ids.
 func (s *sealer) openGranted(ctx context.Context, span *Span) (granted []*sealing.Document, _ error) {
 	own := s.client.profile.Name
+	span.Entries = slices.DeleteFunc(span.Entries, func(e Entry) bool {
+		header, _, _ := entry.ParseHeader(e.Bytes) // tradeEvents drops what does not parse
+		return header.Member == own
+	})
 	events := slices.DeleteFunc(span.tradeEvents(), func(e Event) bool {
-		return e.Member == own || e.Details.Envelope == nil || trade.Issuer(e.Details.Document) == own && len(e.Details.Bills) == 0
+		return e.Details.Envelope == nil || trade.Issuer(e.Details.Document) == own && len(e.Details.Bills)+len(e.Details.Issued) == 0
 	})
 	view, err := s.openEvents(ctx, events)
 	for i := range events {

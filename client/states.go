@@ -27,7 +27,8 @@ func stateOf(f *trade.Followed) State {
 }
 
 // tradeEvents returns the span's events of bills and credits, as the ledger has them, and with no descriptions.
-func (s *Span) tradeEvents() (events []Event) {
+func (s *Span) tradeEvents() []Event {
+	events := make([]Event, 0, len(s.Entries)) // They are large, so growing would cost more than decoding.
 	for _, e := range s.Entries {
 		if entry.KindOf(e.Bytes) != entry.KindWrite {
 			continue

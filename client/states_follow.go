@@ -115,7 +115,7 @@ func (f *follower) follow(ctx context.Context, tracks []*track, known [][]byte) 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tracksTogether)
-	for open := range slices.Chunk(open, largeRowsTogether) {
+	unread := inParallel(slices.Collect(slices.Chunk(open, largeRowsTogether)), func(open []*track) error {
 		keys := make([][]byte, len(open))
 		for i, t := range open {
 			keys[i] = t.key
@@ -123,7 +123,7 @@ func (f *follower) follow(ctx context.Context, tracks []*track, known [][]byte) 
 		rows, err := f.timeline.ledger.Get(ctx, f.read.settled(), keys...)
 		if err != nil {
 			group.Go(func() error { return err }) // unless a track's error has ended ctx
-			break
+			return err
 		}
 		var lacking []trade.Mark
 		for i, t := range open {
@@ -134,8 +134,9 @@ func (f *follower) follow(ctx context.Context, tracks []*track, known [][]byte) 
 			t.timeline = timeline
 			group.Go(func() error { return f.finish(ctx, t, rows.Values[i]) })
 		}
-	}
-	return group.Wait()
+		return nil
+	})
+	return cmp.Or(group.Wait(), unread)
 }
 
 // recentGap returns the events that a row lists itself, and that the track lacks for its remaining steps.
