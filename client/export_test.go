@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"os"
 	"sync"
 
@@ -49,4 +50,9 @@ func (c *Client) TakeUp(trust *receipt.Trust) { c.takeUp(trust) }
 // OpenProposal returns an open proposal of an action, under a roster.
 func OpenProposal(action governance.Action, roster *governance.Roster) *Proposal {
 	return explainProposal(&governance.Proposal{Motion: governance.Motion{Action: action}, State: governance.Open}, roster)
+}
+
+// Pick returns the proved entries that the client can get in one call.
+func (c *Client) Pick(ctx context.Context, positions ...uint64) map[uint64][]byte {
+	return c.pick(ctx, positions)
 }

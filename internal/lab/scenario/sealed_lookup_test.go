@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/sealing"
@@ -70,4 +71,24 @@ func TestAWriteFindsANewBillWithoutFillingTheBook(t *testing.T) {
 	d.equal("the answer for a number with twins", ruleOf(err), client.RuleTwin)
 	d.equal("that has filled the book", isFilled(), true)
 	transfer("shipper1/CLEAR-PAST")
+}
+
+func TestAClientThatHasSoughtANumberLearnsOfLaterGrantsUnasked(t *testing.T) {
+	d := newSealedDesk(t, "shipper1", "bank1", "bank2")
+	d.script("shipper1 0 bill issue --file a --number FIRST --holder bank1 --blank")
+	must(d.client("bank1").Transfer(t.Context(), "shipper1/FIRST", party("bank2")))
+	d.script(`
+		shipper1 0 bill issue --file a --number PASSED --holder bank2 --blank
+		bank2    0 bill transfer shipper1/PASSED --to bank1:searchable`)
+	// A journal of SQLite's comes and goes beside the book, so only that file is read.
+	holds := func(text string) bool {
+		return d.holds(must(filepath.Glob(filepath.Join(d.Profile("bank1"), "book", "*.sqlite")))[0], text)
+	}
+	for began := time.Now(); !holds("shipper1/PASSED"); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the name has not been stored")
+		}
+	}
+	d.script("bank1 0 bill transfer shipper1/PASSED --to bank2")
+	d.equal("a state has been worked out", holds("searchable"), false)
 }
