@@ -25,11 +25,15 @@ const (
 	lookoutLife = time.Minute
 	// It stores its names once it has namesTogether, long before memory forgets them, or after namesWait.
 	namesTogether, namesWait = rememberedDocuments / 8, 10 * time.Second
+	// A book that is bookLag positions behind is filled meanwhile, so that a search or an unknown number does not have far to go.
+	// That costs more than all the lookout's work, so it is put off while names come faster than namesTogether in namesWait.
+	bookLag = 1 << 14
 )
 
 // lookout is what a sealer's callers share with its lookout.
 type lookout struct {
 	neededAt atomic.Int64 // by Client.elapsed
+	filling  atomic.Bool
 
 	mu    sync.Mutex
 	hurry chan struct{} // nil unless it is running
@@ -92,8 +96,8 @@ func (l *lookout) turnPage(goesOn bool) {
 	}
 }
 
-// postLookout starts the lookout at a position, unless it is running.
-func (s *sealer) postLookout(from uint64) {
+// postLookout starts the lookout where a book's names end, unless it is running.
+func (s *sealer) postLookout(place book.Place) {
 	c, l := s.client, &s.lookout
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -105,13 +109,13 @@ func (s *sealer) postLookout(from uint64) {
 	go func() {
 		defer c.background.Done()
 		defer l.turnPage(false)
-		s.lookOut(context.WithValue(c.life, forWrite{}, true), from, hurry)
+		s.lookOut(context.WithValue(c.life, forWrite{}, true), place, hurry)
 	}()
 }
 
 // lookOut also ends if the feed cannot be read. The next search starts it again.
-func (s *sealer) lookOut(ctx context.Context, from uint64, hurry <-chan struct{}) {
-	c := s.client
+func (s *sealer) lookOut(ctx context.Context, place book.Place, hurry <-chan struct{}) {
+	c, from := s.client, place.NamesEnd()
 	names := unstoredNames{sealer: s, from: from, since: c.elapsed()}
 	defer func() { names.store(ctx, from).Wait() }()
 	for s == c.sealer() && c.elapsed() < time.Duration(s.lookout.neededAt.Load())+lookoutLife {
@@ -125,8 +129,11 @@ func (s *sealer) lookOut(ctx context.Context, from uint64, hurry <-chan struct{}
 		}
 		s.lookout.turnPage(true)
 		from, names.all = span.Next, append(names.all, bookNames(granted...)...)
-		if len(names.all) >= namesTogether || c.elapsed() > names.since+namesWait {
-			names.store(ctx, from)
+		if isBusy := len(names.all) >= namesTogether; isBusy || c.elapsed() > names.since+namesWait {
+			if names.store(ctx, from); !isBusy && from > place.Next+bookLag {
+				place.Next = from
+				s.fillBookMeanwhile()
+			}
 		}
 		pause := quietLookoutPause
 		if span.Certificate.Size > from+firstSkim { // It has yet to catch up.
@@ -161,6 +168,17 @@ func (s *sealer) openGranted(ctx context.Context, span *Span) (granted []*sealin
 		}
 	}
 	return granted, err
+}
+
+func (s *sealer) fillBookMeanwhile() {
+	if c := s.client; s.lookout.filling.CompareAndSwap(false, true) && c.network.enter() {
+		go func() {
+			defer c.background.Done()
+			defer s.lookout.filling.Store(false)
+			// If it fails, a call that needs the book says why.
+			_ = c.askBook(context.WithValue(c.life, forWrite{}, true), s.order, Read{}, nil, func(b book.Book, _ []string) (book.Place, error) { return b.Place() })
+		}()
+	}
 }
 
 // unstoredNames are those that a lookout has found in the feed from some position on.
