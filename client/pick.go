@@ -14,12 +14,8 @@ import (
 // To work out states or find keys, the client needs many old entries, but keeps no receipts for them. So it picks them in one
 // call, with their proofs. journal/decisions/the-lookout.md says what that gains.
 
-const (
-	// pickPatience is how long a pick may take. Receipts can do all that it does.
-	pickPatience = time.Second
-	// pickRest is how long the client goes by receipts alone after a pick has failed, as at nodes of 0.5.0, or for a member that has left.
-	pickRest = 10 * time.Second
-)
+// pickRest is how long the client goes by receipts alone after a pick has failed, as at nodes of 0.5.0, or for a member that has left.
+const pickRest = 10 * time.Second
 
 // pick returns the proved entries at some committed positions, but for those that it cannot get so cheaply.
 func (c *Client) pick(ctx context.Context, positions []uint64) map[uint64][]byte {
@@ -46,7 +42,7 @@ func (c *Client) pick(ctx context.Context, positions []uint64) map[uint64][]byte
 }
 
 func (c *Client) pickUnder(ctx context.Context, order *receipt.Trust, positions []uint64) (proved []protocol.Picked, err error) {
-	ctx, cancel := context.WithTimeout(ctx, min(pickPatience, c.options.Timeout/4))
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout/4) // Receipts can do all that a pick does.
 	defer cancel()
 	q := question{kind: protocol.KindPick, body: &protocol.Pick{Positions: positions}, node: c.options.Node, order: order}
 	err = c.ask(ctx, q, func(_ *link, body []byte) (err error) {

@@ -34,6 +34,7 @@ const (
 type lookout struct {
 	neededAt atomic.Int64 // by Client.elapsed
 	filling  atomic.Bool
+	reached  atomic.Uint64 // where its next page begins; 0 until it has once caught up with the feed
 
 	mu    sync.Mutex
 	hurry chan struct{} // nil unless it is running
@@ -86,6 +87,22 @@ func (l *lookout) nextPage() <-chan struct{} {
 	return l.page
 }
 
+// awaitPast waits until the lookout has passed a position, unless it is not running or has never caught up. A skim would only
+// do the same work beside it, and so make a client that is short of processors fall further behind.
+func (l *lookout) awaitPast(ctx context.Context, position uint64) (passed bool) {
+	for {
+		page, reached := l.nextPage(), l.reached.Load()
+		if page == nil || reached == 0 || reached > position {
+			return reached > position
+		}
+		select {
+		case <-page:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 // turnPage wakes the callers that wait.
 func (l *lookout) turnPage(goesOn bool) {
 	l.mu.Lock()
@@ -93,6 +110,7 @@ func (l *lookout) turnPage(goesOn bool) {
 	close(l.page)
 	if l.page = make(chan struct{}); !goesOn {
 		l.hurry, l.page = nil, nil
+		l.reached.Store(0)
 	}
 }
 
@@ -127,16 +145,20 @@ func (s *sealer) lookOut(ctx context.Context, place book.Place, hurry <-chan str
 		if err != nil {
 			return
 		}
+		lags := span.Certificate.Size > span.Next+firstSkim
+		if !lags || s.lookout.reached.Load() != 0 {
+			s.lookout.reached.Store(span.Next)
+		}
 		s.lookout.turnPage(true)
 		from, names.all = span.Next, append(names.all, bookNames(granted...)...)
 		if isBusy := len(names.all) >= namesTogether; isBusy || c.elapsed() > names.since+namesWait {
-			if names.store(ctx, from); !isBusy && from > place.Next+bookLag {
+			if names.store(ctx, from); !isBusy && !lags && from > place.Next+bookLag {
 				place.Next = from
 				s.fillBookMeanwhile()
 			}
 		}
 		pause := quietLookoutPause
-		if span.Certificate.Size > from+firstSkim { // It has yet to catch up.
+		if lags {
 			continue
 		} else if len(granted) > 0 {
 			pause = busyLookoutPause
