@@ -155,6 +155,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Dual control](decisions/dual-control.md) | One key files a write on the ledger, and a second key signs that same write, so there is no new kind of signature and no state in the gateway. |
 | [Sealed bills and credits](decisions/sealing.md) | Each document has its own key, voters compare tokens, and the client seals and opens at its edge. |
 | [A write skims the feed for a sealed number](decisions/skimming-the-feed.md) | It reads newest first and in memory, so it does not wait for the book. What still stops 1.2 times the clear p99. |
+| [A lookout for sealed numbers](decisions/the-lookout.md) | A client opens what is granted to its member before a write names it, and picks old entries in one call. The limit of a sealed call, and runs between regions. |
 | [Sealing on the web](decisions/sealing-on-the-web.md) | The page opens tokens as it reads them, and an approver is told that a note is a grant. |
 | [One table of events](decisions/table-of-events.md) | A row holds all that the code knows of an event, and an incomplete row leaves its op unknown. |
 | [Reimbursement, replacement and return](decisions/cargo-and-its-payments.md) | Honoured bills stay locked for the issuer, payments follow a cargo to new numbers, and older events keep their ops. |

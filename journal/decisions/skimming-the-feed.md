@@ -11,6 +11,8 @@ Only its issuer can compute a sealed id from a number. Every other member asked 
 
 If the issuer has a clear past, the member's own node says whether a clear twin exists. That also spares the book for a document which the client has just read. If that node is silent, or the issuer has changed its number key, the write waits for the book as before. So does a read by number, and a write on a document that came more than 262,144 positions ago and is not in the book yet.
 
+[A lookout](the-lookout.md) has since taken over most of this work.
+
 ## Measured
 
 Four nodes and the clients shared three cores of a busy machine, and the versions ran in turn. The sealed ledger grew from run to run, and each run began with an empty book.

@@ -37,3 +37,42 @@ The lookout starts with the first write that misses the book, so a program that 
 While a member gets more than about 800 grants a second, the book's states are put off. The first search after such a peak has that to catch up, as it has on a clear ledger.
 
 **The question for fifteen machines:** what is the sealed p99 between three regions at the peak? On one machine no round trip is far.
+
+## Between three regions
+
+The method is that of [where the time goes](../measurements/where-the-time-goes.md#method), with `--shared --live 3000` for 16 s, on Zen 3. Each row is one run, and no answer was wrong or missing.
+**The hosts took up to 4.2 of a generator's 8 cores, and 5.6 of a voter's,** so the clear p99 is far above its usual one too. Figures are for regions A, B and C.
+
+| calls a second | p50, ms | p99, ms | cores of all voters | cores of a generator |
+|---|---|---|---|---|
+| 9,000 clear | 95, 95, 174 | 216, 121, 193 | 7.6 | 0.8 |
+| 9,000 sealed, before (other machines, Zen 5) | 94, 101, 184 | 362, 603, 1,127 | | |
+| 9,000 sealed, with picks alone | 117, 100, 200 | 1,469, 684, 1,884 | 10.4 | 2.7 to 3.1 |
+| 9,000 sealed, with the lookout too | 99, 109, 188 | 211, 148, 233 | 8.8 | 2.1 to 2.4 |
+| 25,000 clear | 106, 109, 184 | 189, 231, 251 | 11.1 | 1.3 |
+| 25,000 sealed, with both; 20,000 were saved | 99, 124, **13,869** | 485, 264, **26,329** | 11.4 | 2.7 to 3.5 |
+| the same again; 20,000 were saved | 173, 118, 187 | **16,687**, 826, 239 | 13.4 | 3.0 to 4.2 |
+
+So picks alone do nothing for a write's wait. The far round trips were its cause, and the lookout removes them.
+
+At the peak, the generator that lost about half of its cores fell behind in each run, and the others kept up. Its profile showed a quarter of its time wasted: skims read the same pages as the lookout,
+their failures set the book filling, and a pick that took a second sent the client back to receipts. So a skim now waits for a lookout that has once caught up, a lookout that lags fills no book, and a pick has a quarter of the timeout.
+
+## A feed with states
+
+One bank's feed had 71,437 of 161,712 entries. Four nodes and the command shared two cores of a busy machine. The output was the same. As text it takes 0.5 to 0.6 s.
+
+| `feed --json` | seconds | before, in turn with it |
+|---|---|---|
+| with picks, and no description for an event that is only followed | 2.8 | 3.5 |
+| and room for a page's events at once, and their pasts side by side | 2.6, 2.2, 1.6 | 4.3, 5.1, 3.2 |
+
+I had expected receipts to be nearly all of it. But an event in memory is large, and growing the slice of a page's events took 15% of the time. What is left is spread over encoding JSON, the rules, and collecting garbage.
+
+## What stands in the way
+
+- **A generator needs 3.4 cores for a third of the peak, where clear calls need 1.3.** In a profile of one that kept up, checking proofs was 35%, making them 6%, sealing and opening texts about 8%, and the book 6%.
+  Two of three checks are for bills that another profile of the member goes on to use. Checking on demand would save those, and needs a table of unverified names. A member with one gateway would gain little.
+- **A call that comes just after its grant** still waits for up to four near round trips: the page, a second node's word on it, the row and the label. Between regions that is small. In one region it is more than the write's own wait.
+- **A program's first miss,** and so each command's, still takes the far round trip of a skim.
+- **A burst of issues** is unchanged. The proof is 110 of its 129 µs in `sealing`.
