@@ -21,6 +21,8 @@ import (
 const (
 	// Unless a caller waits, the lookout pauses after each page: briefly if that has brought a document.
 	busyLookoutPause, quietLookoutPause = 40 * time.Millisecond, 500 * time.Millisecond
+	// A skim waits pagePatience for its next page, since its node may have stalled.
+	pagePatience = 500 * time.Millisecond
 	// It ends once no write has named a number for lookoutLife.
 	lookoutLife = time.Minute
 	// It stores its names once it has namesTogether, long before memory forgets them, or after namesWait.
@@ -97,6 +99,8 @@ func (l *lookout) awaitPast(ctx context.Context, position uint64) (passed bool) 
 		}
 		select {
 		case <-page:
+		case <-time.After(pagePatience):
+			return false
 		case <-ctx.Done():
 			return false
 		}
