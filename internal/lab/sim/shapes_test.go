@@ -206,3 +206,10 @@ func runWithShapesOnLines(seed uint64, trace io.Writer) Result {
 		s.timeCalls(nodes(2, 3, 5, 6), min(climb, 8*time.Second)+4*time.Second)
 	}))
 }
+
+// The trial's ballast went only to two voters, of which one was turning slow too.
+func TestATrialDoesNotWaitForAVoterWhoseAnswersHaveGrownLate(t *testing.T) {
+	if result := runWithShapes(91000141, nil); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}

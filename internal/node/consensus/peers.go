@@ -79,6 +79,11 @@ func (p *peers) link(name string) *link {
 // inTouch tells whether messages get to a node and back, for all that this one knows.
 func (p *peers) inTouch(name string) bool { return p.owesAtMost(name, p.timing.doubtAfter()) }
 
+// prompt is inTouch, and its last answer was on time too. Answers over a delay that has grown keep coming, each for an older ping.
+func (p *peers) prompt(name string) bool {
+	return p.inTouch(name) && !p.answersAfter(name, p.likelyTrip(name)+p.timing.doubtAfter())
+}
+
 // answersOnTime is inTouch with no benefit of the doubt. The first pings after a leader's last word are
 // only just due when it is given up.
 func (p *peers) answersOnTime(name string) bool { return p.owesAtMost(name, p.timing.Stagger) }
