@@ -574,13 +574,13 @@ func TestLeaderLeavesANarrowLineInTimeOnLongLinks(t *testing.T) {
 	})
 }
 
-// On a crowded machine entries wait for a processor, wherever they are. That looks like a queue in the links.
+// On a crowded machine entries wait for a processor, wherever they are. That looks like a queue in the links. A leader that
+// stops for 110 ms at a time is excused for three times that, and TestALeadersHiccupsExcuseNoDelayThatIsFarLonger has the rest.
 func TestNodesThatAreShortOfTimeBlameNoLine(t *testing.T) {
 	for name, starved := range map[string]set{"leader": nodes(1), "followers": nodes(2, 3, 4, 5)} {
 		t.Run(name, func(t *testing.T) {
 			story(t, 5, func(s *stage) {
 				apart(s, 0)
-				s.narrowLines(30_000, 1)
 				s.oneLane = true
 				var starve func()
 				starve = func() {
@@ -591,7 +591,11 @@ func TestNodesThatAreShortOfTimeBlameNoLine(t *testing.T) {
 				}
 				if starved.has(0) {
 					starve()
+					for other := 1; other < 5; other++ {
+						s.bend(0, other, func(since time.Duration) time.Duration { return min(since/2, 330*ms) })
+					}
 				} else {
+					s.narrowLines(30_000, 1)
 					s.after(500*ms, starve) // they were idle when the trial was asked for
 				}
 				s.heavyLoad(3 * time.Second)

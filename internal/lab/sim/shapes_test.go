@@ -213,3 +213,31 @@ func TestATrialDoesNotWaitForAVoterWhoseAnswersHaveGrownLate(t *testing.T) {
 		t.Error(result.Violation)
 	}
 }
+
+// A leader on a busy machine keeps saying that it is short of time. That explains no delay of a second.
+func TestALeadersHiccupsExcuseNoDelayThatIsFarLonger(t *testing.T) {
+	story(t, 6, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 40 * ms })
+		s.free = true
+		s.load(60 * ms)
+		s.runFor(4 * time.Second)
+		leader := s.leader()
+		s.repeat(700*ms, func() bool {
+			s.pause(s.machine(leader), 110*ms)
+			return true
+		})
+		s.runFor(time.Second)
+		sound := s.all &^ nodes(leader)
+		for other := range sound.ids() {
+			s.bend(leader-1, other, func(since time.Duration) time.Duration { return min(since, 3*time.Second) })
+		}
+		s.timeCalls(sound, 8*time.Second)
+	})
+}
+
+// A needed voter's relay heard the leader well, and reached that voter ever later.
+func TestAVoterIsFedDirectlyOnceItsWayFromTheRelayHasGrownLong(t *testing.T) {
+	if result := runWithShapesAtRelays(91000044, nil); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}

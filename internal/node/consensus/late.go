@@ -55,7 +55,14 @@ func (c *Core) findsCommitOverdue() bool {
 }
 
 func (c *Core) couldDoWithoutLeader() bool {
-	return !c.following.watch.excused && c.counts() && c.idle() && !c.storageLags()
+	return !c.leaderIsExcused() && c.counts() && c.idle() && !c.storageLags()
+}
+
+// leaderIsExcused takes the leader's word only up to a point. A moment's wait for a processor excuses it for a second, and
+// a slow way must not hide behind that.
+func (c *Core) leaderIsExcused() bool {
+	f := c.following
+	return f.watch.excused && !c.peers.answersAfter(f.leader, c.lateTrip()+c.timing.Silence)
 }
 
 // wordUntil returns until when a ping or a pong holds something against the leader.

@@ -78,7 +78,7 @@ func (r *replicator) watchRelay(p *progress) {
 	relay := f.via
 	switch {
 	case relay.received >= f.number:
-		if r.missed(p) {
+		if r.missed(p, f) {
 			r.host.eventf("%s no longer relays: entries from position %d have not reached %s", relay.name, p.match, p.name)
 			relay.failedAt = r.clock.now
 			p.directUntil = max(p.directUntil, r.clock.now+r.timing.Heartbeat) // a commit may wait for it, and the next relay may fail too
@@ -105,12 +105,12 @@ func (r *replicator) restartBehind(relay *progress) {
 
 // missed tells whether a follower still lacks an append, well after its relay has had it. The answer must be to a
 // later round, or it may merely have been long on its way. The second time, the fault may be its own links'.
-func (r *replicator) missed(p *progress) bool {
+func (r *replicator) missed(p *progress, f *sentAppend) bool {
 	now, memory := r.clock.now, routeMemory*r.timing.ElectionTimeout
 	if p.passedAt == 0 {
 		p.passedAt, p.passedRound = now, r.round
 	}
-	if p.echoed <= p.passedRound || p.heardAt-p.passedAt < 4*r.timing.Heartbeat+p.delay {
+	if p.echoed <= p.passedRound || p.heardAt-p.passedAt < 4*r.timing.Heartbeat+p.delay && !r.heldUpBeyondRelay(p, f) {
 		return false
 	}
 	if p.missedAt > 0 && now-p.missedAt < memory {
@@ -118,6 +118,13 @@ func (r *replicator) missed(p *progress) bool {
 	}
 	p.missedAt = now
 	return true
+}
+
+// heldUpBeyondRelay tells whether a commit is overdue while an idle follower has long waited for what reached its relay in good time.
+// Over a delay that grows, its entries keep coming, each later than the last.
+func (r *replicator) heldUpBeyondRelay(p *progress, f *sentAppend) bool {
+	expected := max(slices.Max(p.answers[:]), slices.Max(f.via.answers[:])) + f.via.delay
+	return r.says.has(Overdue) && p.traits.has(Idle) && !p.width.Crowded && p.heardAt-f.sentAt > expected+r.timing.ElectionTimeout
 }
 
 // suspects tells whether to give up an append that has not reached its relay: that is silent, or takes nothing,
