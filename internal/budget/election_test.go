@@ -35,6 +35,9 @@ func TestTwoLeadersThatFallSilentInARowFitTheBound(t *testing.T) {
 // Each round trip of a new connection takes the slow link too.
 func TestAForgottenConnectionToASlowLeaderFitsTheBound(t *testing.T) {
 	const slowTrip = Trip + 2*185*time.Millisecond
+	if least := sum(t, 3*slowTrip, slowTrip); least <= Bound { // TCP, TLS and the call, and the node's own trip for the commit
+		t.Errorf("the round trips alone take only %v, so this is no limit of the links", least)
+	}
 	known.Bug(t, "slow-leader-and-firewall", func() error {
 		total := sum(t, Ping, Trip, Spare, Trip, ClientTick, 3*slowTrip, slowTrip, Commit)
 		return known.Excess("the wait of a client that reaches only that node", total, Bound, 4*time.Second)

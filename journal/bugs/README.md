@@ -114,7 +114,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [No datagrams passed to a machine's second address](links/second-address-gets-no-datagrams.md)
 - [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
 - [A slow relay was kept](links/slow-relay-kept.md)
-- [A delay that grew gradually passed for a queue, or for the usual round trip](links/creep-passes-for-a-queue.md)
+- [A delay that grew gradually passed for a queue, or for the usual round trip (partly open)](links/creep-passes-for-a-queue.md)
 - [Two relays in a row missed a needed voter](links/two-relays-miss-a-needed-voter.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
@@ -532,6 +532,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A node that is restarted while it rebuilds its state carries no detours](client/path8-restart-in-replay-is-no-guide.md)
 - [A node that came back made its own clients late](client/return-makes-clients-late.md)
 - [A client stayed with the leader over a path that turned slow](client/stays-on-slow-path.md)
+- [A new connection over a very slow path takes more than the bound (a limit)](client/new-connection-on-a-slow-path.md)
 - [A rotation deletes the only governance key](client/cli8-rotation-deletes-governance-key.md)
 - [A saved repeat becomes a wrong call on a full disk](client/cli8-attempt-forgotten-on-full-disk.md)
 - [A feed to a file is refused after a recovery that lost nothing](client/cli8-list-feed-refused-after-recovery.md)

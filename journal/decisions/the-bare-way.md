@@ -37,6 +37,19 @@ Our first form went by the last answer alone, in place of the rule for a way bac
 
 The trace of that run also showed a client with a backlog moving to the slow voter, unproved. That is meant for a near node while the client is at a far one, and now applies only there.
 
+## Three more causes
+
+Repeated runs of `creep` and new seeds of the simulator found these, after the rules above.
+
+| what held the write | worst wait | fix |
+|---|---|---|
+| The leader excused itself just after a trial had passed. One late wake-up of 50 ms does that for a second, so on a busy machine the excuse hardly ends. A new leader's backlog does it too. | 3.4 s in the trace, 5.5 s in the simulator | An excuse counts only while the leader's answers are less than 500 ms later than usual. |
+| A trial waited for a second voter that was turning slow. Its answers kept coming, each for an older ping, so it passed for in touch. | 2.66 s, in one seed of 700 | The ballast goes to the others once that voter's last answer was late. |
+| A relay heard the leader well, and reached a needed neighbour ever later. The patience with that neighbour grew with the delay. | 2.2 s, in one seed of 400 | While a commit is overdue, an idle voter that waits 500 ms longer than its relay is sent the entries directly. |
+
+The first fix broke half of `TestNodesThatAreShortOfTimeBlameNoLine`. That gave a hesitant leader a line far too narrow, beside a sound majority, and forbade an election though writes waited for seconds.
+Its leader now has a delay of three times its pauses, and the test still fails if excuses are ignored. `TestALeadersHiccupsExcuseNoDelayThatIsFarLonger` demands the bound beyond that.
+
 ## The link's rule
 
 After two cuts that have lost nothing and drained nothing, a link takes both back. For 10 s it lets the usual delay grow at twice the pace that it has seen.
@@ -61,7 +74,7 @@ The first four rows have seven voters on real packets, and 100 writes a second. 
 | they grow to 1.5 s, and stay | 7.3, 8.1, 8.2 | 1.02 |
 | the clients' paths to the leader | up to 3.8, by the tester | 0.65 |
 | one client's paths to its own region | the same | 0.97 |
-| `creep`, with six voters in regions | 4.8 | 1.31 |
+| `creep`, with six voters in regions | 4.8, 1.72 | 1.31, 1.57, 3.41, 1.72; but [it is still open](../bugs/links/creep-passes-for-a-queue.md#what-stays-open) |
 
 The scenarios with pipes that are far too narrow ran three times by turns on quiet cores, with the client's and the link's rules.
 

@@ -52,6 +52,9 @@ func lateCases() []lateCase {
 		{issue: "slow-links", worst: 20 * second, config: Config{
 			Config: load.Config{Seed: 430028, Rate: 3000, Regions: 80 * time.Millisecond}, Scenario: "mixed", Voters: 5, Duration: 150 * second,
 		}},
+		{issue: "late-under-creep", worst: 10 * second, config: Config{
+			Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6,
+		}},
 		// On 12 cores.
 		{issue: "backlog-beside-wiped-nodes", worst: 10 * second, config: Config{
 			Config: load.Config{Seed: 9, Rate: 1000, Batch: 8}, Scenario: "mixed", Voters: 12, Duration: 90 * second, Map: threeRegions(),
@@ -84,7 +87,6 @@ func TestLateWritesStayFixed(t *testing.T) {
 	lossy.LossPercent = 0.1
 	for name, config := range map[string]Config{
 		"slow-after-a-liar": {Config: load.Config{Seed: 77, Rate: 500, Batch: 4}, Scenario: "dishonest", Voters: 4, Duration: 45 * time.Second, Map: lossy},
-		"creep":             {Config: load.Config{Seed: 1, Rate: 300, Regions: 80 * time.Millisecond}, Scenario: "creep", Voters: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if report, dir := playLate(t, config); len(report.Violations) > 0 || len(report.Faults) == 0 {

@@ -1,12 +1,19 @@
-# A delay that grew gradually passed for a queue, or for the usual round trip
+# A delay that grew gradually passed for a queue, or for the usual round trip (partly open)
 
-**Found by** [an independent test](../../checks/clocks-and-slow-leaders-tested.md), by a model, and by the fault suite's `creep`. The known issue was `late-under-creep`.
+**Found by** [an independent test](../../checks/clocks-and-slow-leaders-tested.md), by a model, and by the fault suite's `creep`. The known issue is `late-under-creep`.
 
 **How it showed.** Writes waited up to 10 s behind a region's slow links to the leader, 3.8 s on a client's slow path, and 4.8 s where two of six voters were slow.
 
-**Causes and fixes.** There were four, which [the decision](../../decisions/the-bare-way.md) has with their figures.
+**Causes and fixes.** Seven are fixed, which [the decision](../../decisions/the-bare-way.md) has with their figures.
 
 **Tests.** `TestAFullPathExcusesNoNodeWhoseOwnWayToTheLeaderIsSlow`, `TestAnUploadExcusesNoNodeWhosePathIsSlow`, `TestABacklogSendsNoClientToANeighbourThatIsStillSlow`,
-`TestAVoterThatHasLongBeenSlowDoesNotReplaceATardyRelay` and `TestADelayThatCreepsThrottlesNothingForLong`. The run of `creep` is now in `TestLateWritesStayFixed`, and excuses nothing.
+`TestAVoterThatHasLongBeenSlowDoesNotReplaceATardyRelay`, `TestADelayThatCreepsThrottlesNothingForLong`, and the last three of `sim/shapes_test.go`.
 
 **Cost.** A client whose writes wait in an upload opens one more connection, and pings it every 150 ms.
+
+## What stays open
+
+We closed the issue on one good run, and had to open it again. With all seven fixes, six of nine runs of `creep` on a second machine had waits of 5.2 to 7.2 s, on three cores as on six. The other three held, at 1.7 to 1.9 s.
+Five of the six failures had `n4` as the slow leader in the second or third round, and their waits match the length of those faults. So that leader was probably never ousted. Those runs kept no logs.
+
+The likely reason why one miss lasts is in `Sight.mayTry`. Under load, followers try their links only in the first second of the trouble, and a fault that follows within 3 s is no new onset. Why the first trial misses is not known.
