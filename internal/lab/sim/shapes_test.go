@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/lines"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -240,4 +241,24 @@ func TestAVoterIsFedDirectlyOnceItsWayFromTheRelayHasGrownLong(t *testing.T) {
 	if result := runWithShapesAtRelays(91000044, nil); result.Violation != nil {
 		t.Error(result.Violation)
 	}
+}
+
+// Links that have just been slow carry little for seconds, and under load a trial has only one chance.
+func TestAVoterWhoseLinksHaveJustBeenSlowIsNotTheOnlyOneToMakeTheTrial(t *testing.T) {
+	story(t, 6, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 40 * ms })
+		s.runFor(3 * time.Second)
+		s.free = true
+		s.lengthen(300*ms, nodes(2))
+		s.runFor(2 * time.Second)
+		s.lengthen(-300*ms, nodes(2))
+		s.heavyLoad(1500 * ms)
+		s.block(sentBy(2), kind(consensus.KindBallast))
+		s.block(sentBy(1), func(l letter) bool { l.Trial = 0; return false }) // its own requests come too late
+		for other := 1; other < 6; other++ {
+			s.bend(0, other, func(since time.Duration) time.Duration { return min(since/2, 3*time.Second) })
+		}
+		s.heavyLoad(promisedWait)
+		s.expect(s.leader() > 1, "no other voter leads after %v", promisedWait)
+	})
 }

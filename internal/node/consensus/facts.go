@@ -1,6 +1,10 @@
 package consensus
 
-import "tidewater.example/tidewater/internal/node/placement"
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/node/placement"
+)
 
 // The package placement decides who should lead. This file gathers the facts for it, and tenure.go acts on its decisions.
 
@@ -92,11 +96,17 @@ func (c *Core) sight() *placement.Sight {
 
 		Tried: t.beganAt > 0, Carried: t.carried, TrialAge: c.clock.reading.Elapsed - t.beganAt, Decided: t.decisive && c.clock.now < t.passedUntil,
 	}
+	var late []string
 	for name := range voters(roster) {
 		if c.saysLate(name) && !c.peers.answersLate(name) {
-			s.FirstLate = name == c.name
-			break
+			late = append(late, name)
 		}
 	}
+	// Links that have just been slow may fail the trial, which has only one chance. The next voter then makes one too, unless
+	// others' have been slow as well: all paths may then just be widening.
+	if len(late) > 2 && c.peers.latelySlow(late[0]) && !slices.ContainsFunc(late[1:], c.peers.latelySlow) {
+		late = late[1:]
+	}
+	s.FirstLate = len(late) > 0 && late[0] == c.name
 	return s
 }

@@ -32,6 +32,7 @@ type link struct {
 	roundTrip   time.Duration // 0 until measured
 	answeredAt  time.Duration
 	latestTrip  time.Duration
+	slowUntil   time.Duration // an answer has lately taken longer than any sound route does
 	recentTrip  time.Duration // the longest of the last few, fading
 	usualOffset entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
 	owesPong    bool
@@ -138,7 +139,12 @@ func (p *peers) noteDelay(name string, took time.Duration) {
 	if took <= p.likelyTrip(name)+p.timing.suddenDelay() {
 		l.usualOffset = l.clockOffset
 	}
+	if took > p.timing.farTrip()+p.timing.suddenDelay() {
+		l.slowUntil = p.clock.now + 4*p.timing.failAfter()
+	}
 }
+
+func (p *peers) latelySlow(name string) bool { return p.clock.now < p.link(name).slowUntil }
 
 // likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
 func (p *peers) likelyTrip(name string) time.Duration {

@@ -7,7 +7,7 @@
 **Causes and fixes.** Seven are fixed, which [the decision](../../decisions/the-bare-way.md) has with their figures.
 
 **Tests.** `TestAFullPathExcusesNoNodeWhoseOwnWayToTheLeaderIsSlow`, `TestAnUploadExcusesNoNodeWhosePathIsSlow`, `TestABacklogSendsNoClientToANeighbourThatIsStillSlow`,
-`TestAVoterThatHasLongBeenSlowDoesNotReplaceATardyRelay`, `TestADelayThatCreepsThrottlesNothingForLong`, and the last three of `sim/shapes_test.go`.
+`TestAVoterThatHasLongBeenSlowDoesNotReplaceATardyRelay`, `TestADelayThatCreepsThrottlesNothingForLong`, and the last four of `sim/shapes_test.go`.
 
 **Cost.** A client whose writes wait in an upload opens one more connection, and pings it every 150 ms.
 
@@ -16,4 +16,8 @@
 We closed the issue on one good run, and had to open it again. With all seven fixes, six of nine runs of `creep` on a second machine had waits of 5.2 to 7.2 s, on three cores as on six. The other three held, at 1.7 to 1.9 s.
 Five of the six failures had `n4` as the slow leader in the second or third round, and their waits match the length of those faults. So that leader was probably never ousted. Those runs kept no logs.
 
-The likely reason why one miss lasts is in `Sight.mayTry`. Under load, followers try their links only in the first second of the trouble, and a fault that follows within 3 s is no new onset. Why the first trial misses is not known.
+We then caught that once, in five short runs. The first voter to make a trial was the last leader, whose own links had been slow until 3 s before. One stream of its ballast took 0.9 s to begin to arrive, so the trial failed.
+Under load, followers try their links only in the first second of the trouble, so no other trial was made.
+
+**An eighth fix.** If only the first late voter's answers were slow in the last 4 s, the next one makes a trial too. Without "only", lines that all widened cost an election. Its test is `TestAVoterWhoseLinksHaveJustBeenSlowIsNotTheOnlyOneToMakeTheTrial`.
+That has not been run on the second machine, so the issue stays. A trial that misses for any other reason still leaves the leader in place for as long as the delay lasts.
