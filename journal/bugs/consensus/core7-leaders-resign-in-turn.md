@@ -36,3 +36,6 @@ That needs no change to the links' framing, which putting heartbeats between the
 `large-writes-fill-near-lines`, which is now a script on four real nodes. A write across a kill in a flood waited 7.8 and 10.2 s in two runs, and 11.1 s in one run of the earlier code.
 The script's large requests cost no election on either, probably because they stay well under a megabyte. So only the simulator shows the fix above.
 The likely cause, which was not traced, is that the flood then enters at followers, whose acks wait behind the megabytes that they forward.
+
+A later run waited 10.2 s, and its logs show that the election alone took 2.7 s, where 20 ms is usual. That fits the guess, since entry nodes forward their batches to the candidate, on the same connection as their votes.
+A bound on the forwarded bytes of a short link should shorten it. But one request of a megabyte takes such a line 0.9 s each time that it crosses, so the lanes of a short link would have to be interleaved too. Neither was tried.

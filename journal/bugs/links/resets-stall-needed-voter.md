@@ -12,6 +12,9 @@
 
 **Likely cause.** The leader resigns whenever a needed link closes, and the next commits only once that voter has its whole tail. A connection carries about 145 KB at most on average, so a longer tail may never arrive. This was not traced.
 
+A later run waited 10.5 s, over 89 terms. In its logs a link to that voter lived for 1 to 10 ms, and the next took up to 100 ms to open.
+[The promise](../../../docs/promises.md#what-up-and-connected-means) does not count a link that is being reset as connected, so this run has no majority in its sense.
+
 **No fix has been tried,** since it would change when a leader resigns or how it sends its tail.
 
 **Test.** The script `resets-stall-needed-voter` is expected to fail.
