@@ -75,7 +75,7 @@ The study guessed that the cache of rows overflows. We tested that at a tenth of
 | 1,000 MiB, which holds every live row | 385,000 | 289,000 | 0.75 |
 
 So an audit now takes 6 bytes of cache for each entry, up to half of the machine's memory, and never less than before. A fixed share of the machine would have spread a small ledger's rows over gigabytes.
-The ratio still misses 0.8: the first fifth has few merges, and a state that fits the processor's caches. We have not run the change on a ledger large enough to use it.
+The ratio still misses 0.8: the first fifth has few merges, and a state that fits the processor's caches. [On a billion entries](../measurements/a-billion-entries.md#the-audit) the cache held, and a merge became the limit.
 
 ## A snapshot at the peak
 
