@@ -381,7 +381,7 @@ var packageBugs = []plantedBug{
 	{"excerpt-old-term", []edit{inIntake("debt.go", "		j.debts = nil\n", "		return nil\n"), inIntake("debt.go", "j.debts, j.debtsTerm = nil, at.Term", "j.debtsTerm = at.Term")}},
 	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|unix.O_DSYNC", ""}}},
 	{"denial-outlives-batch", []edit{{"internal/node/state/request.go", "emptied(b.requests, 0)", "b.requests[:0]"}}},
-	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "else if row.previous != nil", "else if row.value != nil && row.previous != nil"}}},
+	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "if !isSpent(", "if row.value == nil {\n} else if !isSpent("}}},
 	{"cache-keeps-spent", []edit{{"internal/node/state/disk.go", "else if row.previous != nil", "else if row.value == nil"}}},
 	{"abandoned-is-sent", []edit{{"internal/outbox/takeoff.go", "if b.dropFinished(); len(b.Writes) == 0 {", "if b.Dead() {"}}},
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,7 +21,6 @@ type diskStore struct {
 	cache   *rowcache.Cache
 	pins    *pins
 
-	writing  atomic.Bool // the cache may be ahead of the rows
 	removing sync.WaitGroup
 	warming  warming
 
@@ -30,6 +28,7 @@ type diskStore struct {
 	batch    rowstore.Batch
 	index    indexer
 	postings []rowstore.Posting
+	news     []cacheNews // for each change in the batch
 }
 
 // Open opens the store in a folder, or creates an empty one. It first migrates a store of release 0.1.0.
@@ -115,37 +114,34 @@ func (s *diskStore) fail(err error) error {
 	return s.failure.set(err)
 }
 
-// write tells the cache of each row while the processor still has that. So the cache is ahead of the store for a moment,
-// which readers allow for, since they ask the log of versions about all that the store may have taken meanwhile.
+// cacheNews is what the cache must learn of a change.
+type cacheNews byte
+
+const (
+	cacheIgnores cacheNews = iota
+	cacheKeeps
+	cacheForgets
+)
+
 func (s *diskStore) write(rows iter.Seq[rowChange], at *progress) error {
 	defer s.batch.Reset()
 	s.warming.mutex.Lock()
 	defer s.warming.mutex.Unlock()
-	s.writing.Store(true)
-	news := make([]rowcache.Change, 0, 64)
+	s.news = s.news[:0]
 	for row := range rows {
 		s.warming.passOver(row.key)
-		if s.add(&row); row.value != nil && !isSpent(row.key, row.value) {
-			news = append(news, rowcache.Change{Key: row.key, Value: row.value})
-		} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
-			news = append(news, rowcache.Change{Key: row.key})
-		}
-		if len(news) == cap(news) {
-			s.cache.Put(news...)
-			news = news[:0]
-		}
+		s.news = append(s.news, s.add(&row))
 	}
-	s.cache.Put(news...)
 	if err := s.rows.Write(&s.batch, at.stored()); err != nil {
 		return s.fail(err)
 	}
-	s.writing.Store(false)
 	s.fitCache()
+	s.tellCache()
 	return nil
 }
 
 // add puts a row's change in the batch, with what that does to the lists.
-func (s *diskStore) add(row *rowChange) {
+func (s *diskStore) add(row *rowChange) cacheNews {
 	s.postings = s.postings[:0]
 	s.index.change(row.key, row.previous, row.value, func(list []byte, joins bool) {
 		s.postings = append(s.postings, s.batch.Posting(list, joins))
@@ -154,6 +150,30 @@ func (s *diskStore) add(row *rowChange) {
 		s.batch.Delete(row.key, s.postings...)
 	} else {
 		s.batch.Set(row.key, row.value, s.postings...)
+	}
+	if !isSpent(row.key, row.value) {
+		return cacheKeeps
+	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
+		return cacheForgets
+	}
+	return cacheIgnores
+}
+
+// tellCache takes the rows from the batch, where they lie closer together than in the log of versions.
+func (s *diskStore) tellCache() {
+	some, news := make([]rowcache.Change, 0, 64), s.news
+	for key, value := range s.batch.Rows {
+		switch news[0] {
+		case cacheIgnores:
+		case cacheKeeps:
+			some = append(some, rowcache.Change{Key: key, Value: value})
+		case cacheForgets:
+			some = append(some, rowcache.Change{Key: key})
+		}
+		if news = news[1:]; len(some) == cap(some) || len(news) == 0 {
+			s.cache.Put(some...)
+			some = some[:0]
+		}
 	}
 }
 

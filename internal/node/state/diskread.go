@@ -52,14 +52,11 @@ func (s *diskStore) get(key []byte) ([]byte, error) {
 	if value != nil {
 		return value, nil
 	}
-	behind := s.writing.Load() // The store may lack a change that came before the ticket.
 	value, err := s.rows.Get(key)
 	if err != nil {
 		return nil, s.fail(err)
 	}
-	if !behind {
-		s.cache.Fill(key, value, ticket)
-	}
+	s.cache.Fill(key, value, ticket)
 	return value, nil
 }
 

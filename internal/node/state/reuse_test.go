@@ -41,7 +41,6 @@ func TestTheCacheForgetsADeletedRow(t *testing.T) {
 	}
 }
 
-// While a write is under way the cache has forgotten a row that the store still has.
 func TestAReadDuringAWriteLeavesNoOldRowInTheCache(t *testing.T) {
 	m := must(Open(configOn(vfs.NewMem(), newConsortium())))
 	defer m.Close()
@@ -49,7 +48,7 @@ func TestAReadDuringAWriteLeavesNoOldRowInTheCache(t *testing.T) {
 	check(t, m.store.write(slices.Values([]rowChange{{key: key, value: value}}), &progress{ledger: m.id}))
 	check(t, m.store.write(func(yield func(rowChange) bool) {
 		yield(rowChange{key: key, previous: value})
-		for i := range byte(200) { // more than the cache is told of at once
+		for i := range byte(200) {
 			yield(rowChange{key: []byte{rules.RecordPrefix, i}, value: value})
 		}
 		must(m.store.get(key))

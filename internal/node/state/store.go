@@ -22,7 +22,7 @@ type store interface {
 	// until visit returns false. The bytes are only lent.
 	scan(span KeyRange, begin func(size uint64), visit func(key, value []byte) bool) error
 	// write changes the rows, their index rows and the progress at once. A crash may lose the last
-	// few writes, but never a part of one. A row may come more than once. The bytes are lent until it returns.
+	// few writes, but never a part of one. A row may come more than once. The bytes are only lent.
 	write(rows iter.Seq[rowChange], at *progress) error
 	// save returns once all writes so far are on disk, and saved returns the size that is.
 	save() error

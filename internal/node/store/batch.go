@@ -129,6 +129,17 @@ func (b *Batch) add(key, value []byte, deleted uint64, postings []Posting) {
 	b.log = b.log[:offset+len(append(change, value...))]
 }
 
+// Rows yields the key and the value of each change, in the order in which they were added. The bytes are the batch's.
+func (b *Batch) Rows(yield func(key, value []byte) bool) {
+	for offset := 0; offset < len(b.log); {
+		keyEnd, value, end, _ := b.log.parts(uint32(offset))
+		if !yield(b.log[offset+changeHead:keyEnd], b.log[value:end]) {
+			return
+		}
+		offset = end
+	}
+}
+
 // Reset empties the batch, and keeps its memory.
 func (b *Batch) Reset() {
 	b.log, b.items, b.err = b.log[:0], b.items[:0], nil

@@ -143,7 +143,7 @@ func (c *Cache) Load(keys [][]byte, buffer *Buffer, found func(i int, value []by
 		for i, key := range some {
 			hashes[i] = c.hashOf(key)
 		}
-		present := c.touch(hashes[:len(some)], nil)
+		present := c.touch(hashes[:len(some)], false)
 		for i, key := range some {
 			var value []byte
 			if present>>i&1 == 1 { // It is always safe to miss a row.
@@ -157,14 +157,14 @@ func (c *Cache) Load(keys [][]byte, buffer *Buffer, found func(i int, value []by
 // Change is a row's new value. With nil the cache forgets the row.
 type Change struct{ Key, Value []byte }
 
-// Put records changes. Until the store has them too, nothing that is read from it may be passed to Fill.
+// Put records changes that the store has already taken.
 func (c *Cache) Put(changes ...Change) {
 	var hashes [touchRows]hash
 	for some := range slices.Chunk(changes, touchRows) {
 		for i := range some {
 			hashes[i] = c.hashOf(some[i].Key)
 		}
-		c.touch(hashes[:len(some)], some)
+		c.touch(hashes[:len(some)], true)
 		for i := range some {
 			c.put(hashes[i], some[i].Key, some[i].Value)
 		}
