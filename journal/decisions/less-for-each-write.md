@@ -42,13 +42,13 @@ Thirteen builds, each with one more change, ran side by side on the quiet machin
 
 So only the first two are clear gains there. Three more were measured on a busy machine, where memory is slower:
 
-- The cache took 870 ns before and 760 after, so its new layout stays. A first form took 1,200: **Go checks a pointer to an array for nil by reading its first byte,** which is a miss.
+- Scaled to the time of the hashes, the cache took 870 ns before and 760 after, and 880 and 860 in a later pair. Its new layout stays, on that weak evidence. A first form took 1,200: **Go checks a pointer to an array for nil by reading its first byte,** which is a miss.
 - Alone, the hashes of 64 entries and their tree take 13.5 to 15.3 µs against 15.8 to 16.4.
 - Checking a sealed number took 190 ns a write, with a branch for letters and one for digits. It now has none. Neither that nor a short cut for repeated headers in packs (a stage of 110 ns) was timed by itself.
 
 ## An old ledger
 
-We sampled `generate` at 980 million entries. Merges took 1.5 times as long as the rules, and look-ups in the store 1.35 times, where on a young ledger each takes a fifth. There were 38 young runs, and a base of 6.8 GB was rewritten for each 2.3 GB of changes.
+We sampled `generate` at 980 million entries. Merges took 1.5 times as long as the rules, and look-ups in the store 1.35 times, where at 20 million entries they take a third and a fifth. There were 38 young runs, and a base of 6.8 GB was rewritten for each 2.3 GB of changes.
 
 | change | benchmark in `internal/node/store` | before | after |
 |---|---|---|---|
@@ -66,7 +66,7 @@ None of these was timed on a real ledger of that size, and nobody has measured w
 | Tell the cache of a row while the processor has it, ahead of the store, and fetch just the lines that it needs | 50 ns less on the busy machine, and 50 to 110 more on the quiet one. Committed, and reverted. |
 | The same on a goroutine of its own ([patch](less-for-each-write.patch), on top of that) | The store's goroutine had 850 ns in place of 1,430 for sealed writes, for 100 more in all. But the state alone did 517, 489 and 537 thousand a second against 490, 510 and 519. |
 | Sketch the writes of one op together | No gain. Committed, and reverted. |
-| A profile-guided build | 7,807, 6,453 and 7,150 ns against 7,515, 6,184 and 7,329, for six more minutes of processor time in each build. |
+| A profile-guided build | 7,807, 6,453 and 7,150 ns against 7,515, 6,184 and 7,329, for six more minutes of processor time in a fresh build. |
 | Huge pages for the heap and the cache, all touched beforehand | The stages that wait for memory gained at most 150 ns. |
 | Probe three bits of each Bloom filter with no fetching ahead | 1,689 to 2,187 ns against 1,148 to 1,437. |
 | Set up all BLAKE3's nodes first | 258 to 282 ns a row against 256 to 282. |
@@ -82,7 +82,7 @@ After the changes, at 20 million entries on the busy machine, in µs of 7.4:
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 1.14 | 0.89 | 0.79 | 0.81 | 0.46 | 0.61 | 0.49 | 0.36 | 0.69 | 0.38 | 0.18 | 0.6 |
 
-Outside the hashes and the cache's waits for memory, no function has over 0.13. A line of memory costs 20 to 30 ns even in a batch, and the cache needs about 13 for a write. Half would need fewer rows or hashes for a write, which is a new format.
+Outside the hashes, copying, system calls and the cache's waits for memory, no function has over 0.13. A line of memory costs 20 to 30 ns even in a batch, and the cache needs about 13 for a write. Half would need fewer rows or hashes for a write, which is a new format.
 
 These were not built. By the profile, each would save 1 to 3%:
 
