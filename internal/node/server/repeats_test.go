@@ -35,6 +35,7 @@ func serverOf(stored *ledger.Ledger) *Server {
 		lanes:  newLanes(1), repeats: repeats{lines: map[reviewLine][]*review{}},
 	}
 	s.desk.start(s.Pipeline)
+	s.desk.news.raise = func() {}
 	s.answering = answering{idle: []*answerer{{Server: s}}, start: func() { s.workers.Go(s.answerWrites) }}
 	return s
 }
