@@ -90,6 +90,21 @@ func TestLeaderSendsThreeCopiesInASurge(t *testing.T) {
 	})
 }
 
+func TestAStarvedRelayIsLeftInASurge(t *testing.T) {
+	storyOfASurge(t, func(s *stage) {
+		starve := func(times int) {
+			for range times {
+				s.pause(s.machine(2), 15*ms)
+				s.runFor(23 * ms)
+			}
+		}
+		starve(100)
+		passed := s.record(sentBy(2), relayed)
+		starve(20)
+		s.expect(len(passed.caught) == 0, "n2 still relays %d messages", len(passed.caught))
+	})
+}
+
 func TestOneSilentRelayCostsNoWaitInASurge(t *testing.T) {
 	storyOfASurge(t, func(s *stage) {
 		s.pause(s.machine(2), 5*time.Second)

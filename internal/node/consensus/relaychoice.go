@@ -55,11 +55,20 @@ func (r *replicator) reviewRelays(surging, crowded bool) {
 		r.homeSharesUntil = max(r.homeSharesUntil, r.clock.now+2*r.timing.Ping)
 	case crowded || len(r.home) > 1 && !slices.ContainsFunc(r.home, prompt):
 		r.homeSharesUntil = r.clock.now + uplinkMemory
-	default: // in the other cases every relay is tardy
-		for _, group := range r.regions {
-			r.leaveTardyRelay(group)
+	default:
+		r.leaveTardyRelays()
+	}
+	// A surge makes every voter tardy, but a starved relay far more so. It would hold up all the voters behind it.
+	if surging && !crowded {
+		r.leaveTardyRelays()
+	}
+}
+
+func (r *replicator) leaveTardyRelays() {
+	for _, p := range r.followers {
+		if len(p.region) > 1 && p.region[0] == p {
+			r.leaveTardyRelay(p.region)
 		}
-		r.leaveTardyRelay(r.home)
 	}
 }
 
