@@ -116,6 +116,26 @@ func TestUnderLoadWritesShareRequestsAndWaitLittleForThat(t *testing.T) {
 	}
 }
 
+func TestWritesThatAreSignedAloneLeaveTogetherOnlyInAThrong(t *testing.T) {
+	r := newRig(1)
+	for key := range throng {
+		r.now += time.Microsecond
+		if r.submit(key); len(r.takeOff()) != 1 {
+			t.Fatalf("write %d did not leave at once", key)
+		}
+	}
+	for key := range enoughWrites - 1 {
+		r.now += time.Microsecond
+		if r.submit(throng + key); r.Due() <= r.now || r.Due() > r.now+longestGap {
+			t.Fatalf("in a throng, %d writes are due in %v", key+1, r.Due()-r.now)
+		}
+	}
+	r.submit(-1)
+	if r.now += time.Microsecond; len(r.takeOff()) != enoughWrites {
+		t.Error("enough writes for a packet did not leave together")
+	}
+}
+
 func TestANewWriteLeavesAtOnceWhateverHoldsTheBacklog(t *testing.T) {
 	r := newRig(200)
 	r.outage(50_000)
