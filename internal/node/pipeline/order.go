@@ -116,7 +116,6 @@ func (p *Pipeline) post(in input) {
 
 // order is the pipeline's own goroutine.
 func (p *Pipeline) order() {
-	takePriority()
 	for range p.turn.passed {
 		for p.burst(); !p.turn.release(); {
 			p.burst()
