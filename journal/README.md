@@ -66,7 +66,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Twelve voters, stage by stage](decisions/twelve-voters.md) | Rounds are 2 ms apart under load, and more followers are fed at once, since the tail came from housekeeping. |
 | [The peak, a third time](decisions/the-peak.md) | A round ends with a beat, and followers see it early only if it is much work. It accounts for the missed goals part by part, also between regions. |
 | [Following the load](decisions/following-the-load.md) | Rounds grow to 5 ms and windows with the rate, and only a member that has filed an instruction pays for the look-up. |
-| [The leader's turn](decisions/the-leaders-turn.md) | Rounds are 3 ms at the peak. The ordered goroutine gets priority and never waits for the desk, and it is not split. |
+| [The leader's turn](decisions/the-leaders-turn.md) | Rounds are 3 ms at the peak. The ordered goroutine never waits for the desk, and requests share packets. A split and a higher priority lost. |
 | [The long tail](decisions/the-long-tail.md) | One uninterruptible clearing of memory held up the collector, and so the node. |
 | [A full leader](decisions/a-full-leader.md) | The leader's workers leave threads for the ordered goroutine. Clients are not steered away from it, and every limit on a write's way stays. |
 | [Wake-ups](decisions/wake-ups.md) | A goroutine that sleeps in the kernel keeps Go's monitor thread slow. It **replaced** the timer slack, which had delayed every hand-off between goroutines. |

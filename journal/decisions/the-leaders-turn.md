@@ -66,18 +66,31 @@ These ran on twelve machines of 8 cores, for 5 or 6 s each. **The hosts spoiled 
 | the turn has a thread of its own, five steps of priority above the rest | 167 | 4.0, and 3.4 at 183,000 while the leader lost 0.5 |
 | split | 185 | 2.5 |
 
+The last trials had a quiet leader (Zen 4), and took turns. They compare main with the changes that we kept, and with priority on top. A wait is the median generator's p50, or the worst one's p99.
+
+| 5 s each | p50 | p99 | the turn | busy cores |
+|---|---|---|---|---|
+| 190,000 single writes: before | 111, 112, 113 | 368, 396, 215 | 90, 98, 94% | 6.5 |
+| **news, packets and the relay's rule** | **60, 42, 46** | **124, 91, 104** | 85, 76, 85% | 6.2 |
+| and priority | 59, 50, 49 | 200, 149, 107 | 72, 64, 68% | 6.0 |
+| 600,000 in batches: before | 108, 105 | 805, 1,551 | 89, 100% | 6.0, 6.3 |
+| all four | 130, 127 | 1,257, 1,282 | 80, 92% | 5.9, 6.2 |
+
+In batches both builds committed 573,000 to 590,000 a second, so nothing here gains there, and the median was a fifth longer.
+
 ## What we kept, and why
 
 - **News.** The turn leaves commits and verdicts for the desk, and the next goroutine to come there passes them on. It slept at that lock for 3 to 7% of the time. An [earlier form](following-the-load.md#what-failed) worked only in a rush; this one has no modes, and wakes no more threads at a commit than before.
 - **Packets.** A generator sent a packet for every two single writes, and the tunnel and the kernel took a fifth of the leader's machine. With 64 writes under way, full requests now wait for the SDK's gap too. A generator then sent 8,000 packets a second where it had sent 33,000.
-- **Priority.** The pipeline's goroutine takes a thread of its own and raises it, if `RLIMIT_NICE` allows, as the systemd unit now does. [Lowering all other threads](../measurements/the-leaders-processor.md) does the same without a privilege, but cannot be undone, and makes the node give way to its neighbours.
 - **A starved relay is left in a surge too.** We had thought that every relay is tardy then. But a starved one held up the three voters behind it. The simulator shows the rule at work; no trial isolated its gain.
 
 ## What we did not keep
 
+**Priority** was committed and reverted. The pipeline's goroutine took a thread of its own and raised it by five steps, where `RLIMIT_NICE` allowed. That shortened the turn by a sixth, and no wait: once the desk was out of the way, the machine was the limit.
+
 **The split** halves the turn, and just below the top it had the shortest waits of any arm. It did not raise the top rate, since the machine's processors end at about the same point: 154 against 157, and 185 against 184 and 197.
 What we measured ignores turns, chains of requests, votes and a change of leader. A safe one must roll back placed writes when the lead is lost or halted, forget that they were settled, and call back into consensus from the rules without a deadlock at the state's lock.
-We judged that too much risk in the core for a gain that priority partly gives too. **It is the next thing to build** for a leader with more than 8 cores, or without the privilege.
+We judged that too much risk in the core while a shorter turn gains nothing on 8 cores, as priority showed. **It is the next thing to build** for a leader with more cores or slower ones.
 
 | also tried | result |
 |---|---|
@@ -88,3 +101,11 @@ We judged that too much risk in the core for a gain that priority partly gives t
 
 **Overload** does not make the leader do less: offered 260,000 single writes it committed 237,000, and offered 700,000 in batches 599,000, the most of any run on those machines. But once the backlog passes the timeout, many writes are committed after their caller has given up, so *saved* falls.
 That, with the hosts, is the likely cause of the earlier 171,000 at 240,000 offered. We did not change it.
+
+## What stops the least figures
+
+[The table, repeated](../measurements/where-the-time-goes.md#after-the-leaders-changes), has the runs of 60 s. 250,000 between regions holds. The other three are missed.
+
+- **200,000 single writes.** The leader takes 26 µs a write and the tunnel and kernel 8 more, so that rate needs 6.8 cores. No arm got the kernel to keep more than 6.6 busy. Signatures are over a quarter of the 26, and serving clients a sixth; followers have over three cores to spare.
+- **600,000 in batches.** The leader takes 8.5 µs and the tunnel 1.8, which is 6.2 cores, and the turn is held 80 to 100% of the time. Both end at about 590,000.
+- **0.75 of the CPU at the peak** needs rounds of 5 ms and more, as the first table shows. Both of those tables are from before most of the store's changes of the same day.

@@ -103,3 +103,30 @@ The leader's turn computes for only 45% of the time with single writes, and 48% 
 - **At the top rates,** the last two or three voters were those whose hosts took 2.3 to 3.9 of their 8 cores. They trailed by up to 2 s, and no commit waited for them. But C needs all its own voters or else B's, so two starved ones cost it 80 ms.
 - **Near the top,** the slowest requests waited at the leader: behind the ordered goroutine's queue, and then in their member's window and in the SDK. No fault occurred, and no voter had more work but the relays.
 - **Sealed calls:** a generator's profile has 28% in the book's database, and 14% in checking the proofs of numbers. The voters were 80% idle.
+
+## After the leader's changes
+
+This is the build of [the leader's turn](../decisions/the-leaders-turn.md), with the store's changes of the same day. The machines were Zen 4, which are slower than those above, and the hosts took up to 2.5 cores of some followers. Each row is one run.
+
+| | for | saved | p50 | p99 | the leader: computing, sending, disk, waiting, stolen; its turn |
+|---|---|---|---|---|---|
+| regions, the peak | 13 s | all | 92, 98, 173 | 119, 129, 193 | 17, 21, 3, 52, 5%; 29% |
+| regions, 250,000 shared | 60 s | all | 109, 114, 198 | **182, 187, 277** | 42, 26, 3, 22, 5%; 65% |
+| one region, 175,000 alone | 60 s | all | 54 | 221 | 6.0 cores busy; 78% |
+| one region, 470,000 batched | 60 s | all | 42 | 215, and 505 on one generator | 5.8 cores busy; 82% |
+
+A's p99 at the peak was 113 to 137 in the first four seconds, which we did not stamp, and 96 to 107 in each later one. In the two last rows it was about 100 in a typical second, and a few seconds reached 300 to 700. We did not stamp those, so we do not know why. No node took over 1.6 GB.
+
+| typical; slowest 1% | peak, from A | from B | from C | 250,000, from A | from B |
+|---|---|---|---|---|---|
+| the client, and to the entry node | 2.0; 2.9 | 2.3; 3.4 | 1.5; 2.8 | 3.5; 6.9 | 2.8; 3.4 |
+| to the leader, and in its queue | 0; 0.1 | 40.9; 41.3 | 80.6; 81.2 | 0.1; 0.9 | 41.6; 47.1 |
+| checking and ordering | 0.1; 0.4 | 0.2; 0.3 | 0.2; 0.3 | 1.1; 10.6 | 1.3; 10.3 |
+| waiting for a root entry | 2.2; 3.2 | 2.3; 2.9 | 2.4; 2.7 | 3.2; 7.3 | 3.2; 6.5 |
+| replication, and signatures back | 82.7; 84.9 | 45.2; 52.2 | 84.3; 92.3 | 86.6; 99.4 | 47.6; 56.5 |
+| the voter checks and applies | 1.1; 1.7 | 1.5; 2.4 | 1.3; 2.7 | 3.5; 6.3 | 4.3; 2.3 |
+| it syncs twice, and signs | 1.8; 4.5 | 4.0; 14.2 | 2.5; 9.3 | 2.2; 4.8 | 3.2; 16.4 |
+| proof, to the client, verification | 1.6; 1.9 | 2.0; 4.2 | 0.9; 1.7 | 2.0; 2.9 | 2.5; 4.0 |
+| **in all** | 92; 100 | 98; 121 | 174; 193 | 102; 139 | 107; 146 |
+
+Half, 90% and the last of the voters had signed the median round after 44, 84 and 86 ms at the peak, and after 48, 101 and 140 at 250,000. The last was mostly the voter of C that lost most time to its host.
