@@ -113,3 +113,16 @@ The manual lists the answers that a program meets most. These are the rest, and 
 | The session's position | A certificate, or two nodes. A stale read at an untrusted node costs a second call if the client has no certificate that reaches its position. |
 | A stale read, "not now" and "unknown" with their `Rule` and `Reason`, and an empty page of a feed past the session's position | One node's word. So take a `Rule` for a fact only if the result is `Refused`. |
 | `Status`, `CanWrite`, `Progress`, and the guard on votes | What each node says of itself. |
+
+## Each answer, as it is checked now
+
+| answer from an untrusted node | why the client believes it |
+|---|---|
+| A receipt, `Checkpoint`, `Directory`, or the entries of an unfiltered feed | A certificate proves it. |
+| `Get`, `Scan`, `List`, and all that is built on them, such as bills, credits and the roster | Two nodes give the same bytes [at the same position](../../docs/wire.md). |
+| A page of a member's feed | Two nodes give the same entries, so both must hold that part of the history. |
+| A refusal | A second node refuses it by the same rule, from its own state. Otherwise the client sends the write through a second node, which saves it if the refusal was made up. A conflict that comes with proof of the winning entry waits at most 750 ms for a second node. |
+| "Invalid", "forbidden", "not found" or an accepted loss | Two nodes say so, unless the call names its node. |
+| The number of the key that signed a write | The first entry of its request proves it, or a second node agrees. Failing both, an unfiltered feed gives `UnknownKey`. |
+| `Expired`, or the lapse of an offer or a proposal | Nodes of two members agree that ledger time is past it. |
+| A stale read, "not now", "unknown", `Duplicate`, `Status`, `CanWrite` and `Progress` | **These are not checked.** So take a `Rule` for a fact only if the result is `Refused`. |

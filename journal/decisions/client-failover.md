@@ -53,3 +53,16 @@ On a second reading, two things could have held a write past 2 s after a long ou
 3 s. And the patience for a silent connection, which doubles at each loss so that a very slow link still makes progress, stayed doubled for 10 s.
 Now a hanging dial gets a rival every 500 ms while writes wait, and any served call resets the patience. After each of 20 simulated outages
 of up to 6 s, in a row, a write is saved within 1 s.
+
+## The rules as they stand
+
+A client sends its writes to one node, its *entry node*, which [forwards them to the leader](../../docs/forwarding.md). It picks the nearest node that works.
+Among nodes that are within about 10 ms of each other, it prefers the leader, and then a trusted node. Linearizable reads go to the entry node too, unless a trusted node is about as near.
+
+If the entry node is 20 ms or more away, a busy client opens up to 64 connections to it, since each lost packet slows one connection down.
+
+- It leaves an entry node that knows no leader, stalls or is slow, and the leader too if the path to it is slow. It goes back to a node only once that confirms a read as soon as the one in use.
+- It drops a connection that has gone silent, and asks a second node if a read is late or an answer does not verify. A slow commit alone causes no resend.
+- If no node that it can dial serves it, it takes [detours](../../docs/forwarding.md).
+- After "busy" it pauses for up to 250 ms, and halves what it keeps in flight.
+- It signs an expired request again. Expiries come from the nodes' clocks, so a wrong clock on the client delays only writes that [turn on a deadline](../../docs/time.md). `Options.Clock` replaces or omits the clock that it signs.

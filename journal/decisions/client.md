@@ -117,3 +117,22 @@ The manual gives only what a program can notice. These are all the cases.
 | the leader cuts a costly request short | pauses likewise, and sends the rest again in order |
 | a request expires | signs it again. Expiries come from ledger time, so the client's clock may be wrong. One is 30 s from the submission, or 20 s from the signing if that is later. |
 | an untrusted node names a leader that no other member's node has heard of, while they follow another | sends it no calls, for as long as that lasts |
+
+## Defaults, sessions and files in detail
+
+`Certify` takes the bill's present state, or the one that the reference was saved with. `Amend` takes any expiry, cap or [tolerance](../../docs/trade.md) that you leave out from the version that it amends.
+
+Writes that the network cannot take yet wait in the client. Those that have waited for 2 s, or for 1 s during an outage, become *old*.
+They then get [only the room that new writes leave](../../docs/forwarding.md), unless a new write has to wait for them. A backlog drains several times as fast with the default `MaxBatch` as with 1.
+
+An answer is returned only once its position is stored in the profile, so all programs that use the profile share one session. To carry it to another machine, pass `c.Position()` to `Observe` or `Read.MinPosition` there.
+
+The profile's disk is full, fails or hangs: Reads are "not now" (`session-unstored`), and feeds end. Writes, `Receipt`, `Status` and `Directory` still work. `Saved.Unstored` and `Close` report what was not stored. Give your own reads that only prepare a write the context from `client.Unshown`.
+
+A call that needs the profile's files, such as `Open` or a change of keys, ends with an error when its time is up.
+
+`writer-N.replaced.json`: The number of the key that replaced key N, so that a repeated rotation finds its first receipt.
+
+`checkpoint`, `trail`: The largest checkpoint that has been verified, and some earlier ones. After a recovery they show what was kept. A file `compared-ORDER` says that the new nodes have been asked.
+
+`replaced-order-*.json`: A recovery order that another has replaced. It tells a cursor from that time where to go on.

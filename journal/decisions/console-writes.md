@@ -44,3 +44,23 @@ would tie a bill's salt to one browser, so `/v1/proofs/salted` also derives it f
 - The description of a credit's issue left out its nominated, advising and confirming banks. `instruction show` and an offline draft show only that description, so a checker approved unseen who could honour. A record's `shared` was missing likewise.
 - Clients of 0.3.0 were run against a ledger with controls, offers and paper. None gave a wrong state or skipped an event. But their errors speak of malformed data, and `verify` says "Valid: invalid write". A node could refuse such a client
   in better words only by decoding each row that it serves, as the old release would. We chose to list the messages in [the upgrade's page](../../docs/upgrading.md#from-an-older-release), and reworded the two that come from the nodes.
+
+## Corner cases on the page
+
+A credit reads "Expired" once [ledger time](../../docs/time.md) has passed its expiry, though its state is `open` until its issuer closes it.
+The charts begin when the page is opened. "Ledger entries" counts root entries too, and the wait is that of this gateway's writes.
+
+An MT700 or MT707 [supplies a credit's terms](../../docs/documents.md), so leave those fields empty. Choose all the files of a presentation at once.
+"Split, merge or switch" gives a receipt and a dossier for each new bill. A certification is of the bill as it is when you sign. Under a used reference you get the first certification again.
+
+The browser stores each write before it sends it, and keeps it until you press a button on the screen that says how it ended. Escape does not close that screen.
+Until then, every page in every tab says "You have not seen how this write ended", also after a reload, a crash or a sign-out.
+Press "Find out". If the write was saved, you get its receipt. If not, you can send it again, and it is saved only once.
+If you press the same step again, the earlier write comes first. Of several tabs that have one step open, only the first to sign sends it.
+
+If your member demands [a second key](../../docs/controls.md) for a write, the preview says so, and its button is "Sign and file". That only files the write, even if the controls change meanwhile.
+
+If its consequences, cautions or unfinished business have changed by the time you confirm, no vote is cast, and you see the new ones.
+The last two may change with every write, so you can then tick a box to vote even if they change again.
+
+Text only ever becomes a text node, and the content security policy forbids making markup of a string.

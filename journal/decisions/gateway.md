@@ -77,3 +77,28 @@ seconds are the grace before a kill; two further tries did not show that again.
 It has four pages, so it has no framework: 18 KB of script. Looking at the screenshots found what the tests had not: a tab cut
 off at 360 px, and a legend that wrapped and pushed one chart below the other. The first browser run failed throughout because the
 test's binary had been built before the pages that it embeds.
+
+## Corner cases of requests
+
+- An unknown or repeated field is refused. So are two different values of one header.
+- An empty text is refused, since it may be a variable that was not set. Only `after`, `cursor`, `node`, `note` and `value` may be empty.
+- A `null` is refused at any depth, so that no amount, version or control goes unchecked. At the top of a body it is allowed where it means "none": for a party other than `for`, and in `file`, `note`, `node`, `add` and `revoke`.
+- Amounts are text, such as `"74115.50"`. In answers, times are Unix milliseconds, and caps and shares are billionths of a credit's original amount.
+- Except in the feed, a page that has a `next` has more after it.
+
+A file is `{"base64": "…"}`, or `{"json": …}` with a JSON document in place. The gateway hashes either as it was sent,
+and passes on only the [commitment](../../docs/documents.md). Prefer base64 if your own JSON library might round a number.
+If you add its `"name"`, a write is refused for a `*.json` that is not JSON.
+An issue needs a `number`, and an `endorsee` or `"blank": true`, unless its file is a DCSA transport document that [states its number and names the member](../../docs/documents.md).
+
+A successor adds `"for": "LEAVER"` to any event of a bill or credit. An answer, a history and the feed say `"late": true` of each event
+of a drawing that was presented late. If the gateway cannot find that out for a presentation that is saved, it answers 504, and the repeat tells.
+
+A write that does not need the key ignores one.
+
+Only these need no token, and they show nothing of the ledger: the console's and the verifier's pages, the console's `/sign-in`, the OpenAPI documents,
+`/healthz` (the process is up) and `/readyz` (a linearizable read works and, unless it is an auditor's gateway, the leader commits, the key signs and the [log of writes](../../docs/controls.md) works).
+
+It listens on loopback. Any other `--listen` needs `--tls-cert` and `--tls-key`, or `--behind-proxy`. It takes up a renewed certificate by itself. If that cannot be loaded, it keeps the old one, and says so in its log and in `tidewater_gateway_certificate_stuck`.
+
+It answers to `localhost` and IP addresses. Add a DNS name with `--host`. `/healthz` and `/readyz` answer to any name.

@@ -55,3 +55,10 @@ The aim was a p99 within 1.2 times that of clear writes, with 12 voters at the p
 Only a party finds a document by its number, from its client's book, which a new profile first fills from the feed. A write on a document that has just arrived seldom waits for that. Lists are in order of sealed id.
 
 A grant to a member that no write names travels in a note, whose instruction tells an approver to whom it grants. A twin arises only if one of the two documents is clear, or across a change of the issuer's number key. A member that sealed with `--only-read` begins to issue sealed documents with `--new-number-secret`. A successor without the leaver's seeds asks for grants, and with them can grant in the leaver's name.
+
+## When a number reaches a node
+
+An operator also learns denied writes, and the ids that are read. A typed number reaches a node only if its issuer also has clear documents and the book lacks it, or if the client has yet to learn that the issuer seals. A profile with no seeds learns that from its first denial.
+
+Sealing also moves some checks from the voters to clients. A carrier restates payees when it replaces a bill, so a bank that [overrules](../../docs/sealing.md) `unreadable` trusts that carrier. It can also issue the new bills to another customer of the same member.
+A lying issuer can give one number to a clear bill and a sealed one, or to two sealed ones across a vote for new keys. Only a member that has met both can tell, and no offline verifier.
