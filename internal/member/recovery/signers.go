@@ -17,6 +17,10 @@ import (
 // The members sign that list too, or a planner could show each a different one. Version 4 of apply refuses a new field, so the list
 // is the last of the plan's ended sets: the base's own set once more, with the list in place of its first voter's name. That demands
 // nothing new of the signers, and no node can have such a name. The second voter's name likewise holds the plan's fork, if it has one.
+//
+// The first name is "signers: " and the members in ascending order, with spaces between them. The second is "fork: " and, in decimal,
+// a number of entries that both sides share. Orders of release 0.4.0 have no such list. 'recover install' refuses an order that has
+// other signers, or that has a mark among its checkpoints though it has room for another.
 const signersLabel = "signers: "
 
 var errEarlierRelease = errors.New("the plan is of an earlier release, which passed over what it could not read, and named no signers: have it made again")
