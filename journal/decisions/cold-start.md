@@ -98,6 +98,9 @@ On the third machines the hosts took 3 to 4.8 cores of the worst voter's, and 1 
 So filling the cache gains about 0.7 s once the ledger has a few million entries, and nothing that we could see on a new one. The touched heap gained 0.3 s on quiet machines, and nothing on starved ones.
 The changes 7 to 9 were not measured alone.
 
+**The code that we kept** then met six true power cuts in a row, on a fourth set of machines, whose hosts took about a core from the worst voters. The ledger grew from 1.4 to 4 million entries.
+The worst waits were 1.51, 1.30, 1.56, 1.55, 1.64 and 1.79 s, which is two to three times the limit. In region A they rose steadily, from 1.01 to 1.73 s.
+
 ## What lost
 
 - **A window that follows the rate of commits** ([the patch](cold-start-paced-window.patch)). Commits come in lumps, and the first only after 0.2 s, so it opened when a third of the drain was over.
