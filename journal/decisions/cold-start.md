@@ -101,6 +101,15 @@ The changes 7 to 9 were not measured alone.
 **The code that we kept** then met six true power cuts in a row, on a fourth set of machines, whose hosts took about a core from the worst voters. The ledger grew from 1.4 to 4 million entries.
 The worst waits were 1.51, 1.30, 1.56, 1.55, 1.64 and 1.79 s, which is two to three times the limit. In region A they rose steadily, from 1.01 to 1.73 s.
 
+On the same machines, a ledger of 25 million entries then met four outages. In the second and the fourth, the cache was filled for 0.9 s.
+
+| outage | s | |
+|---|---|---|
+| 1 | 2.33 (1.16) | |
+| 2 | **not drained after 10 s** (1.76) | The host took 3 to 4 of the leader's cores. It read 30,000 rows a second and saved 45,000 writes, with no window shut, and it kept the lead. |
+| 3 | 2.26 (1.16) | Another leader drained 410,000 writes, since those of the second outage were still waiting. |
+| 4 | 1.80 (1.12) | |
+
 ## What lost
 
 - **A window that follows the rate of commits** ([the patch](cold-start-paced-window.patch)). Commits come in lumps, and the first only after 0.2 s, so it opened when a third of the drain was over.
@@ -112,7 +121,8 @@ The worst waits were 1.51, 1.30, 1.56, 1.55, 1.64 and 1.79 s, which is two to th
 ## What stands in the way
 
 The drain keeps the bound where a majority and the generators have their cores. It does not where the hosts starve a generator, or a voter that the majority needs: such a voter took 100,000 entries a second. So `peak-backlog` stays open.
-A ledger whose live rows are too many to read in half a second is helped little, and was not run. Of the leader's 12 to 15 µs, the store's writes, the rules, the ordered goroutine and compression each take about an eighth.
+A leader that is starved keeps the lead while new writes are in time, however slowly the backlog drains. To judge it by the backlog too is the next step.
+A ledger whose live rows are too many to read in half a second is helped less: at 25 million entries the bound broke in three drains of four. Of the leader's 12 to 15 µs, the store's writes, the rules, the ordered goroutine and compression each take about an eighth.
 
 ## Earlier: larger requests whenever writes are slow
 
