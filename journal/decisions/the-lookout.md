@@ -58,6 +58,19 @@ So picks alone do nothing for a write's wait. The far round trips were its cause
 At the peak, the generator that lost about half of its cores fell behind in each run, and the others kept up. Its profile showed a quarter of its time wasted: skims read the same pages as the lookout,
 their failures set the book filling, and a pick that took a second sent the client back to receipts. So a skim now waits for a lookout that has once caught up, a lookout that lags fills no book, and a pick has a quarter of the timeout.
 
+## With too few cores
+
+On one machine of 32 threads, twelve voters had 20 and each of three generators 4. They offered the peak for 9 s, and the builds ran in turn. The host kept the threads waiting for 5 to 9 s in each second. This is the final code, and no answer was wrong or missing.
+
+| | clear | sealed, before | sealed, after |
+|---|---|---|---|
+| saved a second | all | no generator had ended after 32 s | 16,100, 15,400, 17,500 |
+| p99 of the worst generator, ms | 47, 17, 28 | | 9,519, 11,313, 9,716 |
+| a generator's CPU for each call, µs | 137 to 158 | | 448 to 661 |
+| cores of all voters | 11.7, 9.6, 10.7 | 13.1, 12.8, 13.5 | 12.0, 13.3, 12.3, for fewer calls |
+
+So four threads are too few for a third of the peak, and the changes above do not alter that.
+
 ## A feed with states
 
 One bank's feed had 71,437 of 161,712 entries. Four nodes and the command shared two cores of a busy machine. The output was the same. As text it takes 0.5 to 0.6 s.
