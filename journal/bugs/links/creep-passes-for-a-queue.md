@@ -20,4 +20,4 @@ We then caught that once, in five short runs. The first voter to make a trial wa
 Under load, followers try their links only in the first second of the trouble, so no other trial was made.
 
 **An eighth fix.** If only the first late voter's answers were slow in the last 4 s, the next one makes a trial too. Without "only", lines that all widened cost an election. Its test is `TestAVoterWhoseLinksHaveJustBeenSlowIsNotTheOnlyOneToMakeTheTrial`.
-That has not been run on the second machine, so the issue stays. A trial that misses for any other reason still leaves the leader in place for as long as the delay lasts.
+Five more runs on the first machine, at a load average of 28 to 42, waited 1.58, 1.56, 1.53, 1.51 and 3.77 s. The last was not traced, and the second machine has not run this fix. A trial that misses for any other reason still leaves the leader in place for as long as the delay lasts.
