@@ -18,6 +18,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it decided |
 |---|---|
 | [The consensus core](decisions/consensus.md) | We wrote our own Raft, because a follower's acknowledgement is its signature, and that changes the commit rule, the log and the change of voters. |
+| [Beside CCF and Fabric](decisions/beside-ccf-and-fabric.md) | How the design differs from those two systems, and when to choose one of them. |
 | [Marks and proved elections](decisions/marks.md) | A voter never gives up the last checkpoint that it may have signed, and each leader proves that its log covers a majority's, so one liar cannot fork an even set. |
 | [The election entry](decisions/election-entries.md) | That proof is an entry of a new kind, in one unit with the term's first root entry, and a change that gives up the protection must say so. |
 | [Elections on long links](decisions/elections.md) | Candidates are ranked, and the worse ones hold back, so that a bare majority does not split its vote. The next page replaced some of these rules. |
