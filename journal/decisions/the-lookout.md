@@ -58,6 +58,19 @@ So picks alone do nothing for a write's wait. The far round trips were its cause
 At the peak, the generator that lost about half of its cores fell behind in each run, and the others kept up. Its profile showed a quarter of its time wasted: skims read the same pages as the lookout,
 their failures set the book filling, and a pick that took a second sent the client back to receipts. So a skim now waits for a lookout that has once caught up, a lookout that lags fills no book, and a pick has a quarter of the timeout.
 
+### The final code at the peak
+
+Fifteen other machines (Zen 5) ran clear, sealed, clear, sealed and sealed. The waits of the first two runs were lost, since the output was cut. These are the last three, which saved every call rightly.
+
+| 25,000 calls a second | p50, ms | p99, ms | cores of all voters | cores of a generator |
+|---|---|---|---|---|
+| clear | 90, 93, 172 | 99, 123, 184 | 9.5 | 1.1 to 1.3 |
+| sealed | 91, 96, 176 | 117, 126, 215 | 12.4 | 2.9 to 3.1 |
+| sealed, while the host took 2.7 cores of B's generator | 92, 104, 176 | 104, **345**, 200 | 11.8 | 3.1 to 3.4 |
+
+Five of the six sealed p99s are within 1.2 times the clear ones. B's clear generator had lost 1.6 cores, which flatters that region. The voters' CPU is 1.25 to 1.3 times, and I did not profile them.
+These machines were faster and quieter than the first, so the runs do not show what the last three changes gain.
+
 ## With too few cores
 
 On one machine of 32 threads, twelve voters had 20 and each of three generators 4. They offered the peak for 9 s, and the builds ran in turn. The host kept the threads waiting for 5 to 9 s in each second. This is the final code, and no answer was wrong or missing.
