@@ -112,7 +112,7 @@ func (c *Client) judgePlace(ctx context.Context, query Query, order *receipt.Tru
 	}
 	standing, kept := present.Judge(installed.Place{Era: then, Size: query.From, Seen: seen.Newest()})
 	if shared := present.BeforeFork(then, query.From); shared < query.From { // The profile's roots need not be those of this reader's side.
-		standing, kept = receipt.CannotTell, min(kept, shared)
+		standing, kept, v.marks = receipt.CannotTell, min(kept, shared), v.marks.UpTo(shared)
 	}
 	if v.stands, v.kept = standing == receipt.Stands, kept; follows {
 		v.base = present[len(then)].Base

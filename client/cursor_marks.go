@@ -84,7 +84,9 @@ func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
 func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
 	p := query.pin.Load()
 	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), ""
-	if query.From > p.from || read.has(resumed.Newest()) {
+	if cover := p.marks.Through(query.From).Newest(); query.From <= p.from && cover.Size > span.tree.Size {
+		return errorf(NotNow, RuleUnconfirmed, "node %s has %d entries, and cannot yet show that it has the history of this cursor, whose page had %d", span.Node, span.tree.Size, cover.Size)
+	} else if query.From > p.from || read.has(resumed.Newest()) {
 		resumed = nil // An earlier page has borne the cursor out.
 	} else if err := c.checkSide(ctx, span, resumed.Newest()); err != nil {
 		return err
