@@ -29,7 +29,7 @@ One row of 100 bytes, in one run on a busy core:
 - The old function in VAES assembly would take about 130 ns by our count of cycles, and would have needed no new format. The system is written in Go, so we did not build it.
   The build with `GOEXPERIMENT=simd`, which was off by default, is deleted, since it would now help only until a ledger's vote.
 
-[state.md](../../docs/state.md#how-strong-it-is) has the security argument. We ran `SIS_linf_cost` of the CRYSTALS estimator over block sizes up to 16,000 and up to 24,000 columns.
+[Package lthash](../../internal/node/state/lthash/lthash.go) has the security argument. We ran `SIS_linf_cost` of the CRYSTALS estimator over block sizes up to 16,000 and up to 24,000 columns.
 It treats coefficients as continuous, so we gave it a bound of 1.5 as well as 1:
 
 | sum | lattice reduction, bound 1 | bound 1.5 | Wagner |

@@ -166,4 +166,4 @@ A follower that lags is fed from the ledger's files, and each read fills its win
 
 Its acknowledgements say that it is fetching one, until that has got nowhere for 5 s. Its feed slows to a trickle meanwhile, unless the other
 voters are too few, or a commit has waited 250 ms and a round trip. The leader marks no snapshot point during a transition. Where commit stands still, any node
-[pins its state](../../docs/state.md#snapshots) at its last certified root entry instead.
+[pins its state](../../internal/node/state/doc.go) at its last certified root entry instead.

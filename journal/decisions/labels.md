@@ -44,5 +44,5 @@ A lost counter beside a sound disk had no way back at all, and `status` blamed t
 The package `datadir` went from 1,257 to 1,312 lines, so it did not shrink. 431 lines were deleted, among them all of `mounts.go`, and 515 added. The rest of the difference is the early migration, which went separately.
 With the counter's change, 1,172 lines of Go were deleted and 1,355 added, and in tests 873 and 740. The additions include the new command.
 
-`volumes_test.go` has each row of the table in docs/storage.md, and a power cut at each step of an opening. `old-copy-under-late-volume` and `young-archive-late-at-upgrade` are plain tests there.
+`volumes_test.go` has each case in the comment of package datadir, and a power cut at each step of an opening. `old-copy-under-late-volume` and `young-archive-late-at-upgrade` are plain tests there.
 `vouch_test.go` runs the command on real processes. The older scripts with real mounts, for a linked volume, another ledger's archive and a move to a larger disk, still hold.

@@ -348,3 +348,7 @@ The host was short of processors in two of the three runs of 0.3.0, so compare w
 | `bill issue --from`, with 20,000 bills and their receipts | 5,997 (5,629–11,525) | 12,824 (4,798–14,614) | within its range |
 | p99 of 100,000 linearizable reads a second | 16.6 (16.2–17.4) | 13.3 (11.6–14.1) | **missed** |
 | p99 of 25,000 writes a second through [a gateway](../../docs/bench.md#the-gateway) | 12.0 (12.0–12.2) | 17.2 (15.1–18.1) | met |
+
+## Opening the store
+
+A store of 120 million rows, with the filters of 720 million, opened in 0.3 to 0.8 s on a disk of 3 GB/s, and in up to 1.7 s on a busy one. The build and the command of that run are not recorded here.

@@ -23,7 +23,7 @@ const (
 	feedsFile   = "state/feeds" // A node has none until its first segment is full.
 )
 
-// storedFiles are the kinds of file in docs/storage.md, under a node's data folder.
+// storedFiles are the kinds of file that packages ledger and datadir describe, under a node's data folder.
 var storedFiles = []string{
 	"ledger/*.log", "state/store/*.table", packIndexes, "ledger/*.base", archiveFiles,
 	"state/store/manifest", "ledger-id", feedsFile, "../../../platform/NODE.counter",

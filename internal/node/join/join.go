@@ -1,14 +1,3 @@
-// Package join moves state and history between nodes, on connections of their own.
-//
-// A node that is new or far behind fetches a snapshot of the state (Fetch), installs it, and follows
-// the ledger from there. Keep then fills in the history behind it, repairs damage in the same way, and
-// looks for damage that no reader has met yet. Serve is the other end of all that.
-//
-// Keep also asks the other nodes what they hold. From that a node counts the copies of the history
-// (Copies), and a retired one learns when it is no longer needed (StillNeeded).
-//
-// No source is trusted. Rows are checked against a certified root entry, and history against the
-// node's own tree, before any of it is used.
 package join
 
 import (

@@ -1,11 +1,3 @@
-// Package pack reads and writes packs: files of committed entries that never change.
-//
-// A pack holds a range of whole bundles, and is named FIRST-END-HASH.pack after that range and the SHA-256 of
-// its bytes. It is a series of records, one for each bundle, and then an index in pages. The name and the file's
-// size say where each page lies. A page says where the records of its bundles lie, and holds every hash that
-// joins them to the ledger's root at END. So two reads give any entry with its proof, and each page can be
-// audited apart from the others. A pack says nothing of whose it is: the reader compares that root with one
-// that it trusts. docs/storage.md gives the bytes.
 package pack
 
 import (

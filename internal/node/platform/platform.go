@@ -1,6 +1,3 @@
-// Package platform stands in for secure hardware. It signs reports on the nodes that it hosts, and keeps
-// a monotonic counter for each, in a folder apart from theirs. Unlike hardware it measures nothing:
-// whoever can read its key can sign any report.
 package platform
 
 import (

@@ -1,9 +1,3 @@
-// Package store keeps ordered rows on disk, and is built for look-ups that miss every cache.
-//
-// Rows lie in sorted runs of files that never change. Each file's filter and separators stay in memory, so a look-up
-// knows which page to read before it touches the disk, and a batch reads all its pages together. There is no
-// write-ahead log, since the ledger is that log: a crash takes the store back to an earlier Write, never into one.
-// The store caches no rows. docs/store.md has the format.
 package store
 
 import (

@@ -7,7 +7,25 @@
 //   - Sum64 has 128 lanes of 64 bits, which are the first 1,024 bytes of the row's BLAKE3. It costs half as much or less, and makes no garbage.
 //
 // Both resist collisions only between sets: 65,536 copies of a row give the Sum of no rows. Whoever checks rows against
-// a sum must refuse repeated keys. docs/state.md says how strong they are.
+// a sum must refuse repeated keys.
+//
+// # How strong it is
+//
+// A dishonest member can choose rows, and can serve a snapshot with any rows at all. To pass, it needs two different
+// sets of rows with one sum. A snapshot's keys must ascend strictly, so no row counts twice. If BLAKE3's output is as
+// good as random, the member must therefore find random vectors that add up to zero with each taken once or negated
+// once. That is the short integer solution problem, on which LtHash (Bellare and Micciancio) rests. These are the
+// known attacks on the new sum, of 1,024 bytes, each with its work and the source of that figure:
+//
+//   - a collision of BLAKE3's 256-bit state, or of the final SHA-256: 2^128. Source: the birthday bound, which limits
+//     the Merkle tree too.
+//   - Wagner's generalized birthday attack: 2^180, and a snapshot of 2^89 rows. Source: 2^(2√n - 1) for a sum of n =
+//     8,192 bits, as given in Wuille, "Rolling UTXO set hashes" (bitcoin-dev, May 2017).
+//   - lattice reduction: over 2^1000. Source: the CRYSTALS team's estimator (pq-crystals/security-estimates), for 128
+//     equations modulo 2^64 and coefficients of at most 1.
+//
+// The old sum has the published parameters of LtHash16 (Lewi, Kim, Maykov and Weis). The size of the new sum is this
+// project's own choice, from the estimates above, and no cryptographer has reviewed it.
 package lthash
 
 import (
