@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -142,6 +143,30 @@ func TestVoidEventsCountBeforeTheyAreMarked(t *testing.T) {
 			t.Errorf("a feed that has handed out void events starts with %v", err)
 		}
 		if err := os.WriteFile(cursor, []byte(c.CursorAt(client.Query{From: 4})), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil || feed.Done(cursor, 10) == nil {
+			t.Errorf("the late mark of a void event is taken (%v)", err)
+		}
+	})
+}
+
+// The one page reaches past the base, so its reader may be told to undo all of it.
+func TestVoidEventsOfOnePageCountBeforeTheyAreMarked(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		for i := range 5 {
+			save(t, c, record(i))
+		}
+		cursor := filepath.Join(t.TempDir(), "cursor")
+		if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.TakeUp(f.recoverFrom(4))
+		_, err := feed.Open(t.Context(), c, client.Query{}, cursor)
+		advice := regexp.MustCompile(`from position [1-4] on .* go on from the cursor ([0-3]@\S+)`).FindStringSubmatch(fmt.Sprint(err))
+		if advice == nil {
+			t.Fatalf("a feed that has handed out void events starts with %v", err)
+		} else if err := os.WriteFile(cursor, []byte(advice[1]), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if err := openPiped(t, c, cursor).CatchUp(t.Context()); err != nil || feed.Done(cursor, 10) == nil {

@@ -604,3 +604,20 @@ func TestNodesThatAreShortOfTimeBlameNoLine(t *testing.T) {
 		})
 	}
 }
+
+// Its pauses excuse nothing here, since the line holds writes for seconds. But no further election may follow.
+func TestALeaderThatIsShortOfTimeOnAFarTooNarrowLineCostsOneElection(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 0)
+		s.narrowLines(30_000, 1)
+		s.oneLane = true
+		var starve func()
+		starve = func() {
+			s.pause(s.machines[0], 110*ms)
+			s.after(400*ms, starve)
+		}
+		starve()
+		s.heavyLoad(3 * time.Second)
+		s.expect(s.counts["elections"] == 2 && s.leader() > 1, "n%d leads after %d elections", s.leader(), s.counts["elections"])
+	})
+}
