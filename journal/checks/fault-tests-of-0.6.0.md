@@ -174,11 +174,11 @@ A node that is catching up weighs the voters of its own log's end, so half of an
 
 ## A reading of the whole difference from 0.5.0
 
-A model that wrote none of it read the changed lines of the fault suite and the known issues' scripts, and ran nothing. It found these, which the verdicts above leave out. Two have been mended since.
+A model that wrote none of it read the changed lines of the fault suite and the known issues' scripts, and ran nothing. It found these, which the verdicts above leave out. Three have been mended since.
 
 | test | what is looser |
 |---|---|
-| `slow-near-node-after-outage` | CI excuses 3 s, where it demanded 2. The system is not fixed. |
+| `slow-near-node-after-outage` | CI excused 3 s, where it had demanded 2. **Mended:** the client is fixed, and CI demands 2 s again. |
 | `destroyDuringATransition` | It awaits n6 as well as n1, so a lagging n6 is never played. **Mended:** a second test awaits only n1, as before. It pauses n6 first, and demands that n6's log lacks the transition. |
 | Two scenarios with a credit that has expired | They expect "not now", where they expected a refusal. |
 | The script of migrated files | It stops all nodes, where it restarted them in turn. **Mended:** it restarts them in turn again, n1 last, and demands readiness within 30 s of each step. After the first two steps it demands that only of the majority, since 0.3.0 and 0.6.0 do not link. |
@@ -196,3 +196,35 @@ A model that wrote neither the scripts nor their replacements read both, and ran
 | `op8-audit-claims-lost-range` | `TestStatesLostPastALossMendFromASnapshotInABucket`, with a real bucket | As strict. It demands an empty list of lost ranges, from which the sentence is printed, and fails with the fix taken out. `loss_process_test.go` has the script's control. |
 | `dev6-refused-presentation-saved-after-upgrade` | The script itself, under `fixed/` | It was moved, and now must hold. It upgrades with a pause, as 0.4.0 must. The repeat may fail in any way, but a marked one must then be saved. |
 | `rcv5-void-disk-with-other-voters-passes` | `TestASecondRecoveryPassesOverADisk…` on real nodes, and `TestNoBaseComesFromADisk…` | Stricter in its checks: every receipt is held to the audited ledger, where the script checked eleven. The disk's first pack is moved away by hand, and not by a bucket. The second test has the script's `--short` case. |
+
+## Cursors' marks, the closed cases, and the last work on speed
+
+A model that wrote none of it read every existing test and script that changed after a2e02b23. It ran the older forms of the first two below on the newer code, and no scenario of the fault suite.
+
+| test | verdict |
+|---|---|
+| `TestVoidEventsCountBeforeTheyAreMarked` | **Its workload was changed to keep it passing.** In 0.5.0's form the reader is now told to undo from 1, and not from 4. That is safe, and less exact. `TestVoidEventsOfOnePage…` plays the old steps again, and allows that. |
+| `TestNodesThatAreShortOfTimeBlameNoLine` | **Looser than in 0.5.0, by design.** A starved leader on a far too narrow line now loses its place. The new half fails if excuses are ignored. `TestALeaderThatIsShortOfTimeOnAFarTooNarrowLine…` plays the old steps again, and demands exactly one election more. |
+| Four tests in `cursor_advice_test.go`, whose cursors lost their roots | As strict for cursors of 0.5.0. **But nothing then played a named fork with roots,** which hid [a wrong answer](../bugs/recovery/reader-of-dropped-fork-misled.md). That is fixed and tested. |
+| `TestLeaderGoesByItsLinksToAMajority` | Its first check allows more room than a wide lane has, as the product now does. It still shows that a narrow minority takes none, and a new story demands that a full lane leaves none. |
+| `destroyDuringATransition`, `loseFirstEntries` | As strict. The first gains a variant. The second pauses only while it does the damage. |
+| The script of migrated files | Closer to 0.5.0's, and still looser at its first two steps, as stated above. |
+| `TestAPackThatEndsWithinARequest` | Its replacement is stricter. It has the same history and excess, and demands the plan's words. |
+| The liars of `join` | As strict. The old ones now serve only the old request, and nine more serve the new one. The pacer's weights follow its new rule. |
+| The deposed leader, the printed repeat, the shapes of delay | The first two are stricter. The third draws in the same order. |
+| The disasters' offices | As strict. Their pattern takes the longer cursor. |
+| Sealed rules and scenarios | Five refusals became "not now", with the product. Each still demands that nothing is saved. |
+| Scripts and web tests that gained `--clear` | They found the same ledgers as before. So most fault tests do not run on the kind of ledger that is now the default. |
+
+| line that left the known issues | verdict |
+|---|---|
+| `slow-near-node-after-outage` | Closed by the same script, less its excuse. |
+| `slow-after-a-liar` | Closed by the same run, with no excuse, and CI's pattern still selects it. The last fix was timed only on three busy cores. Its predecessor passed there and failed on eight idle ones, so CI has the last word. |
+| `fork-that-nobody-pools` | Closed for cursors with roots, after the fix above. The rest is a true limit, [a little wider than was stated](../bugs/recovery/reader-of-dropped-fork-misled.md#a-second-reading). |
+| `request-cut-by-a-packs-end` | Closed for buckets and receipts. The argument for the rest holds. |
+| `slow-leader-and-firewall` | **Only part of it is a limit.** [The rest is still a bug](../bugs/client/new-connection-on-a-slow-path.md#a-second-reading). |
+| The three gaps of sealing | Each has a new test in `sealed_stale_test.go`, where it had none. |
+| `rec4-route-cut-strands-own-node`, narrowed | Only a sum of timers and a test on fake nodes show the narrowing. |
+
+It also read these changes for wrong answers and lost data, and found none: second opinions and rivals, the desk's news, the memtable's order, merges, the row cache and its warming, the short cuts of the lists, the queued hashes, packed history, the sync of a volume, picks and the lookout.
+No power cut has tested the sync of a volume.

@@ -23,3 +23,11 @@ The client's timers add about 1 s to that sum. They are the same as on a sound p
 **The other part** was a firewall that forgot all connections just after a leader's death, [seen once and not traced](../../checks/record-of-0.4.0.md). It stays a bug, under `faults-in-a-row`.
 
 **Test.** `TestAForgottenConnectionToASlowLeaderFitsTheBound` checks the sum, and that the whole chain does not grow.
+
+## A second reading
+
+Another model checked the sum. It holds at 550 ms, but it does not cover the whole issue.
+
+- The test's timers come to 660 ms. With four round trips the bound thus breaks from 335 ms on, and from 243 ms on with the commit that the test adds. Up to 500 ms the timers are to blame, and not the links. A link of 380 ms even [counts as connected](../../../docs/promises.md#what-up-and-connected-means). So that range is a bug. It was worked out, and not played.
+- The fourth round trip is slow only if the node's own links are. If only the client's path is slow, the limit begins at about 600 ms.
+- TCP Fast Open and early data together would save two round trips. A firewall may drop the first, and Go's TLS lacks the second, so neither is a fix to rely on.

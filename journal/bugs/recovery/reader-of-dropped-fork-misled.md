@@ -53,3 +53,17 @@ So a client adds the finer marks of what it has itself read under one of the cur
 The only other answer is to have every such reader undo its whole book after any recovery. One page that is read with this release ends the case. The trail and the named fork stay, for those cursors and for sessions.
 
 **Tests.** `TestAReaderOfTheLongerSideOfAForkThatWasGivenUp`, `TestAReaderWithinTheBaseWhoseProfileHasNoRootOfTheFork`, `TestAReaderOfAForkThatNobodyHasPooled`, `TestAReaderNeverCrossesToTheOtherSideOfAFork`, `TestAnOrderNamesTheForkThatItGivesUp`, and those of `client/internal/trail`. [A session is warned too](install-misses-dropped-fork.md).
+
+## A second reading
+
+Another model found that marks had brought a wrong answer back. A reader of the side that was given up could be resumed once on the side that was kept, and gain that side's marks. Those overruled even a fork that the order named, so it was told nothing.
+That happened to a cursor of 0.5.0, and to one in the middle of a page that ended past the other side's size, for which only an older mark was checked.
+
+Now no mark past a named fork counts, and a node gives a resumed cursor no page until it has as many entries as that cursor's page had. `TestAReaderThatIsResumedOnTheOtherSideOfAForkIsTold` failed in all three cases before.
+
+The argument for the limit holds: a number alone cannot show a side. These cases belong to it too, if nobody has pooled the other side. They were read, and not played.
+
+- A bare position is as rootless as a cursor of 0.5.0.
+- A page that is read with this release ends the case only if it comes from the reader's own side. From the other, it gives the cursor roots that vouch for what the reader never saw.
+
+Two further gaps are no limits, and each takes a second fault beside an unnamed fork. A running client checks sides only when the node's *name* changes, so it misses a move to a clone at the same address. And a mark within an accepted loss counts as kept, since no node can prove otherwise.
