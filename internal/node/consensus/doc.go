@@ -5,7 +5,7 @@
 //
 // The leader appends a root entry at once if all earlier ones have committed, and otherwise after 1 to 8 ms, or longer if
 // the followers or the links cannot keep up. From 2,000 requests a second it keeps root entries 2 to 3 ms apart in any case,
-// or up to 5 far above the peak, since each costs every voter two syncs.    It sends entries without waiting for its own
+// or up to 5 far above the peak, since each costs every voter two syncs. It sends entries without waiting for its own
 // sync, or for earlier acknowledgements.
 //
 // A voter signs every checkpoint that it can, and not only the newest, since voters that are at different points might
@@ -29,7 +29,7 @@
 //
 // # Elections
 //
-// Linux frees a dead process's memory before it closes its connections, so   each node has a small second process,
+// Linux frees a dead process's memory before it closes its connections, so each node has a small second process,
 // tidewater-deathwatch, that closes them at once.
 //
 // On long links campaigns overlap, and each split vote costs several round trips. So all voters rank campaigns in the same
