@@ -2,7 +2,7 @@
 
 The largest ledger so far had 300 million entries. On a billion, no answer was wrong, no write was lost, and no node took over 2 GB. But three things missed their goals:
 
-- **An audit fell to half its rate.** It waits for the store's merge into the base, which has one core.
+- **An audit fell to half its rate.** It waits for the store's merge into the base, which has one core. A later build held its rate until we stopped it at 772 million.
 - **The backlog of a 10 s outage took 29 s to drain,** with three nodes on one saturated disk.
 - **A joiner got 80 MB/s,** since its sources give way when their disk is slow.
 
@@ -88,7 +88,9 @@ In a burst, at 780 million, the processor time went to: fetching rows 18%, merge
 That is 9 µs an entry, so nine cores could just reach a million a second. The store's writer would then be the limit, since it was already busy for 89% of the time.
 
 We had guessed that the merges' pace piles up runs, and took the pace away for this audit. That did not prevent the stalls, and we never timed it alone, so it has not been kept.
-Since then [a rush rewrites the base half as often](../decisions/less-for-each-write.md), which should put the stalls off. To end them, the ranges of that merge must run on several cores.
+Since then [a rush rewrites the base half as often](../decisions/less-for-each-write.md), and we audited again with `3481080e`, on ten cores, until our time ran out at 772 million.
+Its hundreds of millions went at 781, 785, 791, 817, 826, 797, 786 and 758 thousand a second, with no stall. The first audit had stalled eleven times by then, for 6 to 12 s.
+Tests shared two of the cores for the first 200 million, which flatters the ratio. That merge still has one core, so we expect the stalls to return on a larger ledger.
 
 ## The feeds' index
 
