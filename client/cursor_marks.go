@@ -13,7 +13,7 @@ import (
 
 // A position does not say which history its reader has read, and a recovery may not know that there were two. So a cursor carries
 // marks: the tree's root at the end of its page, and at a few earlier sizes. A mark vouches for all before it only if the pages were
-// of one history. An honest node never changes sides, so that is checked whenever a reader comes to another node.
+// of one history. An honest node changes sides only if it is wiped, so that is checked whenever a page comes over another link.
 // See journal/bugs/recovery/reader-of-dropped-fork-misled.md.
 
 // recentPages is how many pages the client's readers together may fetch before a cursor in an earlier one gets a later mark.
@@ -23,7 +23,7 @@ const recentPages = 256
 type reading struct {
 	marks  trail.Trail     // thinned with their distance from the newest
 	recent []merkle.Prefix // the ends of the latest pages, which thinning would take from a reader that lags
-	node   string          // its history has the newest of the marks
+	from   *link           // the history of its node has the newest of the marks
 }
 
 func (r reading) has(mark merkle.Prefix) bool {
@@ -42,8 +42,8 @@ func (r *readings) of(era string) reading {
 	return r.byEra[era]
 }
 
-// add notes marks of the same history, of which the last is the end of a page. A node is named if it has all that was read before.
-func (r *readings) add(era string, marks trail.Trail, node string) {
+// add notes marks of the same history, of which the last is the end of a page. A link is given if its node has all that was read before.
+func (r *readings) add(era string, marks trail.Trail, from *link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byEra == nil {
@@ -51,7 +51,7 @@ func (r *readings) add(era string, marks trail.Trail, node string) {
 	}
 	old := r.byEra[era]
 	recent := append(slices.Clone(old.recent[max(len(old.recent)-recentPages+1, 0):]), marks.Newest())
-	r.byEra[era] = reading{trail.Merge(old.marks, marks), recent, cmp.Or(node, old.node)}
+	r.byEra[era] = reading{trail.Merge(old.marks, marks), recent, cmp.Or(from, old.from)}
 }
 
 // marksAt returns the marks of a reader that has handled all before from, or nil if the client knows of no root that covers that.
@@ -83,7 +83,7 @@ func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
 // markPage notes where a page of a pinned query has ended. It refuses one that is of another history than those before.
 func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
 	p := query.pin.Load()
-	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), ""
+	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), (*link)(nil)
 	if cover := p.marks.Through(query.From).Newest(); query.From <= p.from && cover.Size > span.tree.Size {
 		return errorf(NotNow, RuleUnconfirmed, "node %s has %d entries, and cannot yet show that it has the history of this cursor, whose page had %d", span.Node, span.tree.Size, cover.Size)
 	} else if query.From > p.from || read.has(resumed.Newest()) {
@@ -91,11 +91,11 @@ func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
 	} else if err := c.checkSide(ctx, span, resumed.Newest()); err != nil {
 		return err
 	}
-	if newest := read.marks.UpTo(span.tree.Size).Newest(); span.Node != read.node {
+	if newest := read.marks.UpTo(span.tree.Size).Newest(); span.from != read.from {
 		if err := c.checkSide(ctx, span, newest); err != nil {
 			return err
 		} else if newest == read.marks.Newest() {
-			checked = span.Node
+			checked = span.from
 		}
 	}
 	// Without these proofs more is in doubt after a recovery, but nothing is wrong.
@@ -135,7 +135,7 @@ func (c *Client) marksFrom(ctx context.Context, span *Span, size uint64) (trail.
 	defer cancel()
 	marks, err := c.proveMarks(brief, span.Node, size)
 	if err != nil && !isLost(err) && ctx.Err() == nil { // A node that gave pages and no proofs could hold the feed to a crawl.
-		span.from.shun()
+		span.from.node.shun()
 	}
 	return marks, err
 }

@@ -77,11 +77,17 @@ func TestAReaderNeverCrossesToTheOtherSideOfAFork(t *testing.T) {
 			running := readPages(t, c, client.Query{Node: "n1"}, 8)
 			cursor := c.CursorAt(running)
 			f.forkAt(shared)
+			f.change(func() { // as when n1 has been wiped
+				for _, conn := range f.conns {
+					_ = conn.Close()
+				}
+			})
+			_, atTheSameNode := c.Entries(t.Context(), running)
 			running.Node = "n2"
 			_, atAnotherNode := c.Entries(t.Context(), running)
 			other := f.open(t.TempDir(), client.Options{})
 			_, inAnotherProfile := other.Entries(t.Context(), must(other.Resume(client.Query{}, cursor)))
-			for _, err := range []error{atAnotherNode, inAnotherProfile} {
+			for _, err := range []error{atTheSameNode, atAnotherNode, inAnotherProfile} {
 				if crosses != strings.Contains(fmt.Sprint(err), "the ledger has forked") || !crosses && err != nil {
 					t.Errorf("the sides share %d entries, and a reader of 8 gets %v", shared, err)
 				}

@@ -165,7 +165,7 @@ type Span struct {
 	Certificate *entry.Certificate
 	Node        string // who answered
 
-	from  *node
+	from  *link
 	tree  merkle.Prefix   // the mark of the largest that Node has shown with this page
 	late  map[uint64]bool // by position
 	after map[uint64][]State
@@ -230,7 +230,7 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	if err != nil || order != c.Order() { // A page from before an order must not enter the session.
 		return nil, err
 	}
-	span.Node, span.from, span.tree = first.from.node.name, first.from.node, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
+	span.Node, span.from, span.tree = first.from.node.name, first.from, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
 	if query.pin != nil && span.Next > query.From {
 		if err := c.markPage(ctx, query, span); err != nil && ResultOf(err) != Refused && avoid == "" {
 			return c.span(ctx, order, query, span.Node) // That node may just have failed.

@@ -131,3 +131,8 @@ Eight earlier drains, counted from the start of the processes, took 2.85 to 3.58
 In [this patch](cold-start.patch), once a client's oldest write has waited 300 ms, its new writes share a request for an eighth of that age, and at most 60 ms. With ten cores for four voters and their clients, that took a drain from 3.0, 2.6, 3.0 and 3.0 s to 2.4, 2.4, 3.0 and 3.0 s.
 On the separate machines it gained nothing that three runs can show. We first kept it for machines that are short of processors.
 But it also delays new writes by 60 ms wherever every answer is slow, with no backlog at all: `TestWaitsThatOthersCauseDoNotChokeAClient` then failed one run in ten. So we took it out.
+
+## Did the wider windows slow the case of a policer?
+
+On three busy cores `slow-after-policer` gave 4.5 to 5.3 s after these changes, and 3.1 and 4.0 s before, so we suspected the longer queue for old writes.
+A quiet machine of 32 cores did not bear that out. In four alternating runs each, the build before them was late twice, at 3.4 s both times, and `763d0c72` twice, at 2.1 s both times. The figure for few cores stays unexplained.

@@ -35,7 +35,7 @@ After a recovery the newest mark that the new nodes prove says how much the read
 We had thought that this needs a proof in every page, and so a new call. It does not. A page at the ledger's end has its root in the certificate, and for any other the receipt of its last entry gives it. That path also gives the roots where its left subtrees end, which are earlier marks for nothing.
 So a feed that keeps up makes no further call, and one that lags makes one for each page.
 
-A mark vouches for earlier pages only if they were of the same history. An honest node never changes sides, so a reader checks its newest mark whenever it comes to another node, or another client resumes it. A feed therefore also stops at a fork that nobody has noticed.
+A mark vouches for earlier pages only if they were of the same history. An honest node changes sides only if it is wiped, so a reader checks its newest mark whenever a page comes over another connection, or another client resumes it. A feed therefore also stops at a fork that nobody has noticed.
 
 | rejected | why |
 |---|---|
