@@ -34,9 +34,10 @@ func TestHistoryWaitsOnlyWhileTheNodeCatchesUpQuickly(t *testing.T) {
 }
 
 func TestChecksLeaveABusyNodeSomeCores(t *testing.T) {
-	cores := runtime.GOMAXPROCS(0)
-	for idle, want := range map[bool]int{true: 2 * cores, false: max(1, cores*3/4)} {
+	for _, idle := range []bool{true, false} {
 		bubble.Run(t, func(t *testing.T) {
+			cores := runtime.GOMAXPROCS(0) // Under the race detector a bubble has only one.
+			want := map[bool]int{true: 2 * cores, false: max(1, cores*3/4)}[idle]
 			var c spareCores
 			var checking atomic.Int32
 			for range 2 * cores {
