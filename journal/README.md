@@ -299,6 +299,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Sealing through the gateway and the console](checks/sealing-on-the-web-tested.md) | a blind approval of a replacement, two filings in the clear, and four wrong answers where seeds lag |
 | [Wrong clocks and slow leaders](checks/clocks-and-slow-leaders-tested.md) | no wrong verdict; waits of 3.8 and 10.1 s where a path turns slow little by little |
 | [Sealed ledgers, cursors with roots and the chart](checks/sealed-default-and-cursors-tested.md) | a printed repeat that draws twice, and steps of the manual that fail; no reader misled beyond the known limit |
+| [A record of sealed and clear ledgers, with power cuts of real volumes](checks/record-of-sealed-ledgers.md) | no loss, wrong answer or leak; five calls past 2 s through outages in a row |
 | [The soak of 0.6.0 on separate machines](checks/soak-of-0.6.0.md) | no wrong answer in 46 million writes; late writes after six of seven power cuts, and after no other fault |
 
 ## Measurements
