@@ -41,7 +41,7 @@ Tallies and signers were judged by the audit, and by the fault suite's two runs.
 
 ## Runs
 
-The runs had their cores to themselves, and other tests filled the rest of the 32. The last column says how idle a run's cores were during its worst wait, and the machine's load average at its end.
+Other tests filled the rest of the 32 cores. Ten idle clients, left over from a control, shared the cores of most later runs. The last column says how idle a run's cores were during its worst wait, and the machine's load average at its end.
 
 | ledger | voters | cores | records/s | faults | saved | cuts | worst wait | idle, load |
 |---|---|---|---|---|---|---|---|---|
