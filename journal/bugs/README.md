@@ -875,3 +875,4 @@ The tests themselves.
 - [A test damaged a bundle that one node still had in memory](lab/first-bundle-stayed-in-memory.md)
 - [The drill of two recoveries ran out of time in its last audit](lab/two-recoveries-outlast-their-time.md)
 - [Five tests assumed a quick machine](lab/tests-that-assumed-speed.md)
+- [The simulator demanded progress where no majority was up](lab/progress-demanded-without-a-majority.md)

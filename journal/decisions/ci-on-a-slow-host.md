@@ -78,4 +78,4 @@ An earlier 100,000 on 8be3195d had six failures. One was [a late first write](..
 On ec3ed5f7, with a cold cache, 32 of the 34 jobs passed, in 1,665 s. One new test counted cores outside its bubble, which has only one under the race detector. And the manual had gained links to files that the release's archive lacked. Both are mended.
 
 Of 100,000 new seeds from 9,000,000 on 13455f84, in the same mix, one failed: `TestWithStrays` with 9013158, which fails on a2e02b23 too. Five of seven nodes die for good, and 153 ms later the leader begins a transition to a set that needs them, so writes stop.
-The promise asks for a majority of both sets then, and `demandProgress` excuses just that. `demandOrder` waits a second time without that excuse. Neither the checker nor the system has been changed for it.
+The promise asks for a majority of both sets then, and `demandProgress` excuses just that. `demandOrder` waits a second time without that excuse. [That wait has since been replaced.](../bugs/lab/progress-demanded-without-a-majority.md)

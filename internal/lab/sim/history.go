@@ -120,7 +120,7 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 	case entry.KindTransition:
 		next, err := entry.ParseTransition(data)
 		must(err)
-		r.next, w.transitions = setOfVoters(next), append(w.transitions, r)
+		r.next, w.transitions, w.lastTransition = setOfVoters(next), append(w.transitions, r), w.now
 	case entry.KindOrder:
 		order, err := entry.ParseOrder(data)
 		must(err)

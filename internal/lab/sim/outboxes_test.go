@@ -69,14 +69,40 @@ func (s *senders) drained() bool {
 	return !slices.ContainsFunc(s.list, func(one *sender) bool { return one.box.Pending() > 0 })
 }
 
+func (s *senders) up() set {
+	return s.where(func(m *machine) bool { return m.process != nil })
+}
+
+// noticesDeath is how long a leader may take a dead node for a live one.
+const noticesDeath = time.Second / 2
+
+const joinersBroughtBack = "joiners brought back"
+
+// awaitDrained demands that every call ends. A leader that has yet to notice its joiners' death may begin a transition that needs
+// them. Then they start again, and the demand stands. It returns false only if too many of them have lost their disks.
+func (s *senders) awaitDrained() bool {
+	s.await("live-outbox", func() bool { return s.drained() || !s.hasMajorities(s.up()) })
+	if s.hasMajorities(s.up()) {
+		return true
+	}
+	if since := s.lastTransition - s.calmSince; since > noticesDeath {
+		fail("live-outbox", "a transition counts on nodes that had been dead for %v", since)
+	}
+	s.count(joinersBroughtBack)
+	for _, m := range s.machines {
+		s.start(m)
+	}
+	if _, ok := s.pickCore(s.up()); !ok {
+		return false
+	}
+	s.await("live-outbox", s.drained)
+	return true
+}
+
 func (s *senders) demand() {
 	s.demandProgress()
-	up := s.where(func(m *machine) bool { return m.process != nil })
-	if _, ok := s.pickCore(up); ok && s.counts["progress demanded"] > 0 {
-		s.await("live-outbox", s.drained)
-		if s.chance(0.3) {
-			s.demandDrain(up)
-		}
+	if _, ok := s.pickCore(s.up()); ok && s.counts["progress demanded"] > 0 && s.awaitDrained() && s.chance(0.3) {
+		s.demandDrain(s.up())
 	}
 	for _, one := range s.list {
 		one.checkOrder()

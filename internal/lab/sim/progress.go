@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -28,6 +29,11 @@ func (w *world) promised() []set {
 	return sets
 }
 
+// hasMajorities tells whether the given machines hold a majority of each promised set.
+func (w *world) hasMajorities(among set) bool {
+	return !slices.ContainsFunc(w.promised(), func(s set) bool { return !s.majorityIn(among) })
+}
+
 // pickCore picks a bare majority of each promised set, with intact disks, among the given machines.
 func (w *world) pickCore(among set) (core set, ok bool) {
 	among &= w.where(func(m *machine) bool { return !m.hurt }) &^ w.faulty
@@ -44,7 +50,7 @@ func (w *world) pickCore(among set) (core set, ok bool) {
 
 // becalm ends all random faults, and loses the messages that they had delayed.
 func (w *world) becalm() {
-	w.calm = true
+	w.calm, w.calmSince = true, w.now
 	for id := range w.all.ids() {
 		w.era[id]++
 	}
@@ -69,14 +75,7 @@ func (w *world) demandProgress() {
 	w.becalm()
 	w.leaveOnly(core)
 	// A leader may yet begin a transition that counts on nodes which have just gone.
-	void := func() bool {
-		for _, s := range w.promised() {
-			if !s.majorityIn(core) {
-				return true
-			}
-		}
-		return false
-	}
+	void := func() bool { return !w.hasMajorities(core) }
 	// A sync that is stalled already, or a hole in the history, may take any time.
 	timed := !stalled && core&w.where(func(m *machine) bool { return m.process != nil && !m.process.ledger.Whole() }) == 0
 	began, installs := w.now, w.counts["snapshots installed"]

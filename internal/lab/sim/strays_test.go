@@ -125,12 +125,12 @@ func (s *stray) answered(w *world, _ *process) {
 // demandOrder also demands that no stray or guard has shut a client out.
 func (s *senders) demandOrder(clients []*impatient) {
 	s.demandProgress()
-	if _, ok := s.pickCore(s.where(func(m *machine) bool { return m.process != nil })); ok && s.counts["progress demanded"] > 0 {
+	if _, ok := s.pickCore(s.up()); ok && s.counts["progress demanded"] > 0 {
 		for _, c := range clients {
 			c.submit(false, "busy0", "busy1", "busy2", "busy3")
 		}
 		s.outlastFences()
-		s.await("live-outbox", s.drained)
+		s.awaitDrained()
 	}
 	s.runFor(longestHeld)
 	positions := s.positions()
@@ -198,4 +198,12 @@ func TestWithStrays(t *testing.T) {
 		return result
 	}, "calls given up", "guards", "strays saved", "strays stopped", "repeats of a call's last write", "votes for guards")
 	known.Bug(t, "fences-under-version-5", func() error { return known.Excess("the number of such seeds", outran.Load(), 0, int64(*seeds/200+2)) })
+}
+
+// In this seed five of seven nodes die, and 153 ms later the leader begins a transition that needs them.
+func TestCallsEndOnceTheJoinersAreBack(t *testing.T) {
+	result := runWithStrays(9013158, nil)
+	if result.Violation != nil || result.Counts[joinersBroughtBack] == 0 {
+		t.Fatalf("the joiners were brought back %d times, and the violation is %v", result.Counts[joinersBroughtBack], result.Violation)
+	}
 }

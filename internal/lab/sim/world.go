@@ -105,6 +105,8 @@ type world struct {
 	agenda          agenda
 	sequence        uint64
 	calm            bool // the faults have stopped
+	calmSince       time.Duration
+	lastTransition  time.Duration // when the newest transition entry was made
 	inRegions       bool
 	withholdHistory bool  // no hole is filled in
 	membersTellTime bool  // every node knows the members' clocks
