@@ -39,6 +39,7 @@ type Action struct {
 	// ForApproval files the event, whether or not the member demands approval. This key alone then never saves it.
 	ForApproval bool
 	// BeforeFiling, if set, gets the id under which the event is about to be filed, also at a repeat. Its error stops the filing.
+	// Its context is one that Unshown has made.
 	BeforeFiling func(ctx context.Context, instruction string) error
 
 	memory versionMemory
@@ -133,9 +134,7 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 		option(&a)
 	}
 	a.Bills = slices.Clone(a.Bills)
-	done, err := asOneCall(context.WithValue(ctx, forWrite{}, true), func(ctx context.Context, call *wholeCall) (*Done, error) {
-		return call.actions(c).do(ctx, &a)
-	})
+	done, err := asOneCall(c.preparing(), func(c *Client) (*Done, error) { return c.actions().do(ctx, &a) })
 	if err != nil {
 		if a.Ref == "" && !a.HasVersion && trade.NamesRef(a.Op) { // Nothing was sent, but the repeats must be one write.
 			a.Ref = rand.Text()
@@ -145,10 +144,6 @@ func (c *Client) Do(ctx context.Context, a Action, options ...Option) (*Done, er
 	done.shareWithIssues()
 	return done, nil
 }
-
-// forWrite marks the context of the reads that prepare a write. Any node may answer those, whatever
-// Options.Node says: a write needs a majority, and must not also need one particular node.
-type forWrite struct{}
 
 // notYet softens a read's "not found" for a write, since the document or drawing may come later.
 func notYet(err error) error {

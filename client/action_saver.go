@@ -42,7 +42,7 @@ type actionLedger interface {
 	SavedUnder(ctx context.Context, ref string) (*Event, error)
 }
 
-func (*wholeCall) actions(c *Client) actionSaver {
+func (c *Client) actions() actionSaver {
 	keys := &actionKeys{Client: c, sealer: c.sealer()}
 	return actionSaver{ledger: keys, keys: keys, timeline: c.timeline(), profile: c.profile, disk: c.disk}
 }

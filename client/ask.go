@@ -33,32 +33,10 @@ type question struct {
 	deadline time.Duration  // by Client.elapsed; 0 if the context has one
 }
 
-// afterVainRound is a context's key for a func(), which is called whenever all nodes in reach have failed to answer.
-type afterVainRound struct{}
-
 // ask puts a question until accept takes an answer, or time runs out. It is for answers that prove themselves.
 func (c *Client) ask(ctx context.Context, q question, accept func(from *link, body []byte) error) error {
-	q.node = nodeFor(ctx, q.node)
-	return failureFor(ctx, c.askAround(ctx, q, accept))
-}
-
-// nodeFor returns the node that a question is put to, given the one that its caller names.
-func nodeFor(ctx context.Context, named string) string {
-	if named != "" && ctx.Value(forWrite{}) != nil {
-		return ""
-	}
-	return named
-}
-
-// failureFor returns the error of a question as its caller is to see it.
-func failureFor(ctx context.Context, err error) error {
-	if failure, ok := errors.AsType[*Error](err); ok && ctx.Value(forWrite{}) != nil {
-		if failure = failure.unjudged(); ctx.Value(previewing{}) != nil {
-			return failure
-		}
-		return failure.doubted()
-	}
-	return err
+	q.node = c.errand.nodeFor(q.node)
+	return c.errand.failure(c.askAround(ctx, q, accept))
 }
 
 // begin starts the question's time, unless that is running.
@@ -126,7 +104,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(from *li
 		case q.node != "" && c.network.unlisted(q.node):
 			return c.network.obstacle(q.node)
 		case rest == nil:
-			if tell, wanted := ctx.Value(afterVainRound{}).(func()); wanted && last != nil && (c.network.triedAll() || c.elapsed() > dialPatience) {
+			if tell := c.errand.afterVainRound; tell != nil && last != nil && (c.network.triedAll() || c.elapsed() > dialPatience) {
 				tell()
 			}
 			rest, pause = time.After(min(pause, q.timeLeft(c))), min(2*pause, longestPause)

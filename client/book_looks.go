@@ -34,8 +34,9 @@ func (l *look) in(b book.Book) (_ book.Place, err error) {
 	return l.place, err
 }
 
-// ask returns the look that has answered a number, and its index there. run goes on if the caller gives up, so that the book gets filled.
-func (q *looks) ask(ctx context.Context, c *Client, number book.Name, run func(context.Context, *look) error) (*look, int, error) {
+// ask returns the look that has answered a number, and its index there. run gets a client that serves all callers.
+// It goes on if this one gives up, so that the book gets filled.
+func (q *looks) ask(ctx context.Context, c *Client, number book.Name, run func(*Client, *look) error) (*look, int, error) {
 	q.mu.Lock()
 	if q.next == nil {
 		q.next = &look{done: make(chan struct{})}
@@ -43,7 +44,7 @@ func (q *looks) ask(ctx context.Context, c *Client, number book.Name, run func(c
 	l, index := q.next, len(q.next.numbers)
 	if l.numbers = append(l.numbers, number); !q.running && c.network.enter() {
 		q.running = true
-		go q.serve(c, run)
+		go q.serve(c.meanwhile(), run)
 	}
 	q.mu.Unlock()
 	select {
@@ -56,7 +57,7 @@ func (q *looks) ask(ctx context.Context, c *Client, number book.Name, run func(c
 	}
 }
 
-func (q *looks) serve(c *Client, run func(context.Context, *look) error) {
+func (q *looks) serve(c *Client, run func(*Client, *look) error) {
 	defer c.background.Done()
 	for {
 		q.mu.Lock()
@@ -67,7 +68,7 @@ func (q *looks) serve(c *Client, run func(context.Context, *look) error) {
 			return
 		}
 		l.order = c.Order()
-		l.err = run(context.WithValue(c.life, forWrite{}, true), l)
+		l.err = run(c, l)
 		close(l.done)
 	}
 }

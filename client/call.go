@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 
 	"tidewater.example/tidewater/entry"
@@ -12,29 +11,27 @@ import (
 // its last step knows nothing of the steps before it. So each write's outcome is noted here as it ends, where no step can
 // drop it, and the call's error is weighed against all of them.
 //
-// The types that take such steps, actionSaver and keyChanger, come from a wholeCall, and that comes from asOneCall.
+// The types that take such steps, actionSaver and keyChanger, are made from the client that asOneCall gives its steps.
 type wholeCall struct {
 	unanswered bool       // a copy of one of its writes may yet be saved
 	saved      bool       // one of its writes is saved
 	until      entry.Time // the latest time of either kind
 }
 
-type wholeCallKey struct{}
-
-// asOneCall runs the steps of a call. Its error tells of every write that they have awaited under their context.
-func asOneCall[T any](ctx context.Context, steps func(context.Context, *wholeCall) (T, error)) (T, error) {
-	call := new(wholeCall)
-	result, err := steps(context.WithValue(ctx, wholeCallKey{}, call), call)
+// asOneCall runs the steps of a call. Its error tells of every write that they have awaited at the client which they are given.
+func asOneCall[T any](c *Client, steps func(*Client) (T, error)) (T, error) {
+	e := c.errand
+	e.call = new(wholeCall)
+	result, err := steps(c.on(e))
 	if err != nil {
-		err = call.weigh(err)
+		err = e.call.weigh(err)
 	}
 	return result, err
 }
 
-// noteOutcome gives a write's outcome to the call that has made it, if that may have other steps.
-func noteOutcome(ctx context.Context, saved *Saved, err error) {
-	call, ok := ctx.Value(wholeCallKey{}).(*wholeCall)
-	if !ok {
+// note takes the outcome of one of the call's writes. A write that is a call by itself has a nil one.
+func (call *wholeCall) note(saved *Saved, err error) {
+	if call == nil {
 		return
 	}
 	switch failure, failed := errors.AsType[*Error](err); {

@@ -97,6 +97,12 @@ const tick = budget.ClientTick
 
 // Client is one member's or auditor's session with a ledger.
 type Client struct {
+	*common
+	errand errand // zero in the Client that New returns
+}
+
+// common is what a Client shares with those that it derives for its errands.
+type common struct {
 	profile    *Profile
 	genesis    *governance.Genesis
 	options    Options
@@ -106,7 +112,7 @@ type Client struct {
 	opened     time.Time
 
 	keyring      atomic.Pointer[sealing.Keyring] // nil if there are no seeds
-	sealing      atomic.Pointer[sealer]
+	sealing      atomic.Pointer[sealerMemory]
 	loadingSeeds sync.Mutex
 	noPicksUntil atomic.Int64 // by elapsed
 	loadedSeeds  []byte
@@ -163,7 +169,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
+	c := &Client{common: &common{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.handshakeTurn, c.book.filling = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.disk = newProfileDisk(c.life, profile.Dir, options)

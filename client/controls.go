@@ -19,7 +19,7 @@ func (c *Client) ChangeControls(ctx context.Context, ref string, change governan
 // passLimits gives a rotation's new key the limits of the old one. The same write leaves the old key none, or
 // for a moment one profile would have two keys, of which one could approve the other's writes. It tells whether the new key is left with nothing to do but read.
 func (k keyChanger) passLimits(ctx context.Context, from, to uint32) (onlyReads bool, err error) {
-	roster, err := k.ledger.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	roster, err := k.reads.Roster(ctx, Read{})
 	if err != nil {
 		return false, err
 	}

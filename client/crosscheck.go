@@ -72,7 +72,7 @@ func agreed[T any](ctx context.Context, c *Client, q question, m matter[T], hear
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answer, err := x.run(ctx)
-	return answer, failureFor(ctx, err)
+	return answer, c.errand.failure(err)
 }
 
 // run needs no case for the end of ctx, since that ends every seat with an error.

@@ -151,10 +151,10 @@ func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err e
 	defer alone.Close()
 	for i := range d.Writes { // all but the last are proofs of cards, which do nothing
 		w, _ := entry.ParseWrite(d.Writes[i].Body) // Describe has parsed it
-		saved, err = asOneCall(ctx, func(ctx context.Context, call *wholeCall) (*Saved, error) {
-			saved, err := alone.await(ctx, w, d.Request(i))
+		saved, err = asOneCall(c, func(c *Client) (*Saved, error) {
+			saved, err := alone.on(c.errand).await(ctx, w, d.Request(i))
 			if d.IsApproval() && hasRule(err, trade.RuleOtherApproval) {
-				return call.actions(c).findQuickerApproval(ctx, w)
+				return c.actions().findQuickerApproval(ctx, w)
 			}
 			return saved, draftFailure(d, err)
 		})

@@ -34,8 +34,8 @@ func (c *Client) replaceLostCredential() {
 // mending runs steps of a rotation as one call. A revoked key signs well, so only the nodes' answer shows that its
 // profile is stranded. The steps then run again, in a client that does without that key.
 func mending[T any](ctx context.Context, c *Client, steps func(context.Context, keyChanger) (T, error)) (T, error) {
-	return changingKeys(ctx, c, func(ctx context.Context, call *wholeCall) (T, error) {
-		result, err := steps(ctx, call.keys(c))
+	return changingKeys(ctx, c, func(ctx context.Context, c *Client) (T, error) {
+		result, err := steps(ctx, c.keys())
 		if !hasRule(err, RuleForbidden) || !c.options.mendsOffline() || c.options.Governing || c.stranded != nil {
 			return result, err
 		}
@@ -46,7 +46,7 @@ func mending[T any](ctx context.Context, c *Client, steps func(context.Context, 
 			return result, err
 		}
 		defer stranded.Close()
-		return steps(ctx, call.keys(stranded))
+		return steps(ctx, stranded.on(c.errand).keys())
 	})
 }
 

@@ -28,7 +28,9 @@ func (s actionSaver) file(ctx context.Context, e *trade.Event) (*Saved, error) {
 		}
 	}
 	if s.callersCheck != nil {
-		if err := s.callersCheck(ctx, trade.InstructionID(s.profile.Name, e.FiledBody())); err != nil {
+		if err := s.callersCheck(Unshown(ctx), trade.InstructionID(s.profile.Name, e.FiledBody())); hasRule(err, RuleForbidden) && ResultOf(err) != Unknown {
+			return nil, s.keys.errand.failure(err) // Its reads have prepared this write too.
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -13,13 +13,14 @@ import (
 // filingLedger denies an event once, and takes its filing.
 type filingLedger struct {
 	actionLedger
+	call            *wholeCall
 	denial          *Error
 	savedMeanwhile  bool
 	writes, filings int
 }
 
-func (l *filingLedger) Write(ctx context.Context, w entry.Write) (saved *Saved, err error) {
-	defer func() { noteOutcome(ctx, saved, err) }()
+func (l *filingLedger) Write(_ context.Context, w entry.Write) (saved *Saved, err error) {
+	defer func() { l.call.note(saved, err) }()
 	if l.writes++; l.writes == 1 {
 		return nil, l.denial
 	} else if w.Op == trade.OpFileInstruction {
@@ -38,8 +39,9 @@ func (l *filingLedger) isSaved(context.Context, *trade.Event) (bool, error) {
 
 func (l *filingLedger) transfer() (*Saved, *Error) {
 	e := trade.Event{Op: trade.OpTransfer, Document: "shipper1/B", Version: 1, Holder: trade.Party{Member: "bank2"}}
-	saved, err := asOneCall(context.Background(), func(ctx context.Context, _ *wholeCall) (*Saved, error) {
-		return actionSaver{ledger: l, profile: &Profile{Name: "bank1"}}.writeEvent(ctx, &e, e.Write())
+	saved, err := asOneCall(new(Client), func(c *Client) (*Saved, error) {
+		l.call = c.errand.call
+		return actionSaver{ledger: l, profile: &Profile{Name: "bank1"}}.writeEvent(context.Background(), &e, e.Write())
 	})
 	failure, _ := errors.AsType[*Error](err)
 	return saved, failure
@@ -77,8 +79,8 @@ func TestNoStepOfACallHidesWhatAnEarlierOneMayHaveSaved(t *testing.T) {
 		"a saved write, and a refusal":    {nil, refused, Refused, false},
 		"a refusal, and then no time":     {refused, unsent, NotNow, false},
 	} {
-		_, err := asOneCall(t.Context(), func(ctx context.Context, _ *wholeCall) (*Saved, error) {
-			noteOutcome(ctx, new(Saved), test.first)
+		_, err := asOneCall(new(Client), func(c *Client) (*Saved, error) {
+			c.errand.call.note(new(Saved), test.first)
 			return nil, test.last
 		})
 		if got, _ := errors.AsType[*Error](err); got.Result != test.want || got.MayBeSaved != test.mayBeSaved {

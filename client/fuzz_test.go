@@ -24,7 +24,7 @@ func FuzzProofs(f *testing.F) {
 	history := [][]byte{genesis.Entry(), root}
 
 	believes := func(t testing.TB, body []byte) (believed bool) {
-		c := &Client{genesis: genesis}
+		c := &Client{common: &common{genesis: genesis}}
 		trust, err := installed.Founding(genesis)
 		if err := errors.Join(err, c.openVerifier(trust)); err != nil {
 			t.Fatal(err)

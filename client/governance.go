@@ -86,7 +86,7 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 			return id, nil, errorf(WrongCall, "bad-key", "%v", err)
 		}
 	}
-	saved, err = asOneCall(ctx, func(ctx context.Context, _ *wholeCall) (*Saved, error) {
+	saved, err = asOneCall(c, func(c *Client) (*Saved, error) {
 		saved, err := c.Write(ctx, write)
 		if hasRule(err, governance.RuleUnprovedKeys) && len(cards) > 0 {
 			return c.proveAndWrite(ctx, cards, write)
@@ -122,13 +122,13 @@ func (c *Client) proveAndWrite(ctx context.Context, cards []governance.Card, pro
 // Vote casts the member's vote. The same vote again is a duplicate, and counts once. It casts no yes for a
 // proposal that would stop the ledger for good, or give up history; VoteAnyway has no such guard.
 func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) {
-	preparing := context.WithValue(ctx, forWrite{}, true)
-	p, err := c.Proposal(preparing, Read{}, id)
+	preparing := c.preparing()
+	p, err := preparing.Proposal(ctx, Read{}, id)
 	if err != nil {
 		return nil, err
 	}
 	if _, voted := p.Ballot(c.profile.Name); yes && !voted {
-		risks, err := c.guard(preparing, p)
+		risks, err := preparing.guard(ctx, p)
 		if err != nil {
 			return nil, errorf(NotNow, RuleNoNode, "no vote was cast, as the nodes could not be asked about proposal %s: %v", id, err)
 		}
@@ -142,7 +142,7 @@ func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) 
 // VoteAnyway is Vote without the client's guard, such as for a loss while a node is gone for good. The leader still declines
 // a deciding vote that would stop the ledger.
 func (c *Client) VoteAnyway(ctx context.Context, id string, yes bool) (*Saved, error) {
-	p, err := c.Proposal(context.WithValue(ctx, forWrite{}, true), Read{}, id)
+	p, err := c.preparing().Proposal(ctx, Read{}, id)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func (c *Client) VoteAnyway(ctx context.Context, id string, yes bool) (*Saved, e
 
 // Withdraw ends an open proposal that the member made.
 func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
-	p, err := c.Proposal(context.WithValue(ctx, forWrite{}, true), Read{}, id)
+	p, err := c.preparing().Proposal(ctx, Read{}, id)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +199,7 @@ func (c *Client) addKey(ctx context.Context, key sig.Signer) (*Saved, error) {
 
 // ownMember reads the client's member for a change of key.
 func (c *Client) ownMember(ctx context.Context) (member governance.Member, err error) {
-	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	roster, err := c.preparing().Roster(ctx, Read{})
 	if err == nil {
 		member, _ = roster.Member(c.profile.Name)
 	}

@@ -63,20 +63,23 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error)
 	if c.stranded != nil {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v: mend this profile with 'tidewater member key rotate' first", c.stranded)
 	}
-	change, err := changingKeys(ctx, c, func(ctx context.Context, call *wholeCall) (KeyChanged, error) {
-		return call.keys(c).addProfile(ctx, dir)
+	change, err := changingKeys(ctx, c, func(ctx context.Context, c *Client) (KeyChanged, error) {
+		return c.keys().addProfile(ctx, dir)
 	})
 	return change, checkReceipt(change.Saved, err)
 }
 
 // changingKeys is asOneCall for steps that need the profile's disk.
-func changingKeys[T any](ctx context.Context, c *Client, steps func(context.Context, *wholeCall) (T, error)) (T, error) {
-	return changeOnDisk(ctx, c.disk, func(ctx context.Context) (T, error) { return asOneCall(ctx, steps) })
+func changingKeys[T any](ctx context.Context, c *Client, steps func(context.Context, *Client) (T, error)) (T, error) {
+	return changeOnDisk(ctx, c.disk, func(ctx context.Context) (T, error) {
+		return asOneCall(c, func(c *Client) (T, error) { return steps(ctx, c) })
+	})
 }
 
 // keyChanger adds and replaces writer keys, on the ledger and in the profile's folder together.
 type keyChanger struct {
 	ledger     keyLedger
+	reads      keyReads
 	profile    *Profile
 	genesis    *governance.Genesis
 	options    *Options
@@ -85,18 +88,22 @@ type keyChanger struct {
 	stranded   bool // the nodes may not know the key that the client connects with
 }
 
-// keyLedger is all that a keyChanger asks of the client.
-type keyLedger interface {
+// keyReads are the reads with which a keyChanger prepares its writes.
+type keyReads interface {
 	Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error)
-	RevokeWriterKey(ctx context.Context, number uint32) (*Saved, error)
 	Roster(ctx context.Context, read Read) (*governance.Roster, error)
+}
+
+// keyLedger is all else that a keyChanger asks of the client.
+type keyLedger interface {
+	RevokeWriterKey(ctx context.Context, number uint32) (*Saved, error)
 	Write(ctx context.Context, write entry.Write) (*Saved, error)
 	ensureAdded(ctx context.Context, key sig.Signer) (number uint32, saved *Saved, err error)
 	ownMember(ctx context.Context) (member governance.Member, err error)
 }
 
-func (*wholeCall) keys(c *Client) keyChanger {
-	return keyChanger{c, c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil, c.stranded != nil}
+func (c *Client) keys() keyChanger {
+	return keyChanger{c, c.preparing(), c.profile, c.genesis, &c.options, c.shareNodes, c.Order().Order() != nil, c.stranded != nil}
 }
 
 // shareNodes gives a new profile this one's recovery order, seeds and list of nodes.
@@ -340,7 +347,7 @@ func (k keyChanger) repeatAddition(ctx context.Context, number uint32) (change K
 // hasAdded tells whether the member has used the reference of the write that adds a key.
 func (k keyChanger) hasAdded(ctx context.Context, key sig.PublicKey) (bool, error) {
 	w := governance.AddKey(governance.NewKey{Public: key})
-	rows, err := k.ledger.Get(context.WithValue(ctx, forWrite{}, true), Read{}, rules.AppendReferenceKey(nil, k.profile.Name, w.Ref))
+	rows, err := k.reads.Get(ctx, Read{}, rules.AppendReferenceKey(nil, k.profile.Name, w.Ref))
 	return err == nil && rows.Values[0] != nil, err
 }
 

@@ -32,12 +32,12 @@ func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey 
 func (c *Client) receiptFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
 		call.MinSize = min(c.minSize(), call.Position+1)
-		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, node), order: order}
+		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: c.errand.nodeFor(node), order: order}
 		first, err := hear(ctx, c, q, m)
 		if err == nil && checkKey && holdsNoKey(first.answer.Entry) {
 			return agreed(ctx, c, q, m, first)
 		}
-		return first.answer, failureFor(ctx, err)
+		return first.answer, c.errand.failure(err)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -82,11 +82,11 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 
 func (c *Client) consistency(ctx context.Context, order *receipt.Trust, node string, call protocol.Consistency) (*protocol.ConsistencyReply, error) {
 	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true, order: order}
-	q.node = nodeFor(ctx, q.node)
+	q.node = c.errand.nodeFor(q.node)
 	m := proofMatter{c, call.MinSize}
 	first, err := hear(ctx, c, q, m)
 	if err != nil {
-		return nil, failureFor(ctx, err)
+		return nil, c.errand.failure(err)
 	}
 	reply := first.answer
 	// A false proof fools nobody, but a node that always gave one would keep its caller from ever getting a true one.
@@ -218,10 +218,10 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	if query.From < page.minSize {
 		page.call.Wait = max(query.Wait, time.Second)
 	}
-	q := page.question(nodeFor(ctx, cmp.Or(query.Node, c.options.Node)))
+	q := page.question(c.errand.nodeFor(cmp.Or(query.Node, c.options.Node)))
 	q.wait, q.avoid, q.order = page.call.Wait, []string{avoid}, order
 	first, err := hear(ctx, c, q, &page)
-	span, err := first.answer, failureFor(ctx, err)
+	span, err := first.answer, c.errand.failure(err)
 	if err == nil && query.Member != "" && span.Next > query.From {
 		span, err = page.confirm(ctx, q.node, first)
 	} else if err == nil && !query.NoKeys && !first.from.node.trusted {

@@ -29,9 +29,6 @@ type Effect struct {
 	After  Item  `json:"after"`
 }
 
-// previewing marks the context of an action whose write must not be signed. Its value is the action's ForApproval.
-type previewing struct{}
-
 // unsentError ends an action at the write that would be saved or filed.
 type unsentError struct{ preview *Preview }
 
@@ -41,9 +38,9 @@ func (*unsentError) Error() string { return "a preview sends nothing" }
 // would not save or file the write, the error is the one that Do would give. It leaves out the leader's search for the
 // faults of version 1, which reads old entries.
 func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Preview, error) {
-	forApproval := a.ForApproval && trade.KindOf(a.Op) != trade.KindInstruction
+	previewer := c.on(errand{previews: true, forApproval: a.ForApproval && trade.KindOf(a.Op) != trade.KindInstruction})
 	a.ForApproval = false // so that the rules see the event, and not its filing
-	_, err := c.Do(context.WithValue(ctx, previewing{}, forApproval), a, options...)
+	_, err := previewer.Do(ctx, a, options...)
 	unsent, ok := errors.AsType[*unsentError](err)
 	if !ok {
 		return nil, errors.Unwrap(err)
@@ -52,7 +49,7 @@ func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Pre
 }
 
 // foretell is Write in a preview. It gives a denial as a node would, so that the action goes on from it as it does in earnest.
-func (c *Client) foretell(ctx context.Context, write entry.Write, forApproval bool) error {
+func (c *Client) foretell(ctx context.Context, write entry.Write) error {
 	if err := c.checkWrite(&submission{ctx: ctx}, false, len(write.Body())); err != nil {
 		return err
 	}
@@ -60,7 +57,7 @@ func (c *Client) foretell(ctx context.Context, write entry.Write, forApproval bo
 	if err != nil {
 		return errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
-	run, err := dryRunOf(ctx, c, write, forApproval)
+	run, err := dryRunOf(ctx, c, write, c.errand.forApproval)
 	if hasRule(err, RuleForbidden) && write.Op == trade.OpPutRecord {
 		if own, unread := c.ownMember(ctx); unread == nil && own.Left { // Without the row, a refusal cannot be told from a repeat.
 			return errorf(WrongCall, trade.RuleMemberLeft, "%s has left, so it can neither write nor preview a record; a write that was saved before still gives its receipt", own.Name)

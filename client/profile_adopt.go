@@ -82,7 +82,7 @@ func (k keyChanger) checkAdopted(ctx context.Context) error {
 	} else if p.GovernanceKey == nil {
 		return errorf(WrongCall, ruleProfile, "a change of keys needs the governance key, %s", p.GovernanceKeyPath())
 	}
-	roster, err := k.ledger.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	roster, err := k.reads.Roster(ctx, Read{})
 	if err != nil {
 		return err
 	}

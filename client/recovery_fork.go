@@ -26,12 +26,12 @@ func (c *Client) seekFork(trust *receipt.Trust) {
 	done := make(chan struct{})
 	c.forkSought.Store(&done)
 	release := sync.OnceFunc(func() { close(done) })
-	ctx := context.WithValue(c.life, afterVainRound{}, release)
+	seeker := c.on(errand{afterVainRound: release})
 	go func() {
 		defer c.background.Done()
 		defer release()
 		for c.Order() == trust {
-			if err := c.tellOfFork(ctx, trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
+			if err := seeker.tellOfFork(c.life, trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
 				return
 			}
 		}

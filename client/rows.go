@@ -51,7 +51,7 @@ func (c *Client) readRows(ctx context.Context, read Read, q question, matter fun
 
 // rowsQuestion returns whom to ask for rows, and until when.
 func (c *Client) rowsQuestion(ctx context.Context, read Read) question {
-	q := question{node: nodeFor(ctx, cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
+	q := question{node: c.errand.nodeFor(cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
 	q.begin(ctx, c)
 	return q
 }
@@ -68,7 +68,7 @@ func (c *Client) askForRows(ctx context.Context, read Read, q question, m *rowsM
 		})
 	case c.network.goesToTrusted(&q):
 		first, failure := hear(ctx, c, q, m)
-		if err = failureFor(ctx, failure); err == nil {
+		if err = c.errand.failure(failure); err == nil {
 			reply, err = agreed(ctx, c, q, m, first)
 		}
 	default:

@@ -50,7 +50,7 @@ type sought struct {
 }
 
 // raceLookout returns the id that the lookout finds for a number, or else what search returns, whichever comes first.
-func (s *sealer) raceLookout(ctx context.Context, read Read, number sealing.Name, search func(context.Context) (string, error)) (string, error) {
+func (s sealer) raceLookout(ctx context.Context, read Read, number sealing.Name, search func(context.Context) (string, error)) (string, error) {
 	page := s.lookout.nextPage()
 	if page == nil {
 		return search(ctx)
@@ -119,7 +119,7 @@ func (l *lookout) turnPage(goesOn bool) {
 }
 
 // postLookout starts the lookout where a book's names end, unless it is running.
-func (s *sealer) postLookout(place book.Place) {
+func (s sealer) postLookout(place book.Place) {
 	c, l := s.client, &s.lookout
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -131,16 +131,16 @@ func (s *sealer) postLookout(place book.Place) {
 	go func() {
 		defer c.background.Done()
 		defer l.turnPage(false)
-		s.lookOut(context.WithValue(c.life, forWrite{}, true), place, hurry)
+		s.by(c.meanwhile()).lookOut(c.life, place, hurry)
 	}()
 }
 
 // lookOut also ends if the feed cannot be read. The next search starts it again.
-func (s *sealer) lookOut(ctx context.Context, place book.Place, hurry <-chan struct{}) {
+func (s sealer) lookOut(ctx context.Context, place book.Place, hurry <-chan struct{}) {
 	c, from := s.client, place.NamesEnd()
 	names := unstoredNames{sealer: s, from: from, since: c.elapsed()}
 	defer func() { names.store(ctx, from).Wait() }()
-	for s == c.sealer() && c.elapsed() < time.Duration(s.lookout.neededAt.Load())+lookoutLife {
+	for s.sealerMemory == c.sealer().sealerMemory && c.elapsed() < time.Duration(s.lookout.neededAt.Load())+lookoutLife {
 		span, err := c.entries(ctx, Query{From: from, Member: c.profile.Name, NoKeys: true, Wait: time.Second, anyRoster: true}, "")
 		if err != nil {
 			return
@@ -176,7 +176,7 @@ func (s *sealer) lookOut(ctx context.Context, place book.Place, hurry <-chan str
 }
 
 // openGranted opens and returns the documents whose keys others have granted in a page. An issuer's own are left out, since their numbers give their ids.
-func (s *sealer) openGranted(ctx context.Context, span *Span) (granted []*sealing.Document, _ error) {
+func (s sealer) openGranted(ctx context.Context, span *Span) (granted []*sealing.Document, _ error) {
 	own := s.client.profile.Name
 	span.Entries = slices.DeleteFunc(span.Entries, func(e Entry) bool {
 		header, _, _ := entry.ParseHeader(e.Bytes) // tradeEvents drops what does not parse
@@ -196,20 +196,20 @@ func (s *sealer) openGranted(ctx context.Context, span *Span) (granted []*sealin
 	return granted, err
 }
 
-func (s *sealer) fillBookMeanwhile() {
+func (s sealer) fillBookMeanwhile() {
 	if c := s.client; s.lookout.filling.CompareAndSwap(false, true) && c.network.enter() {
 		go func() {
 			defer c.background.Done()
 			defer s.lookout.filling.Store(false)
 			// If it fails, a call that needs the book says why.
-			_ = c.askBook(context.WithValue(c.life, forWrite{}, true), s.order, Read{}, nil, func(b book.Book, _ []string) (book.Place, error) { return b.Place() })
+			_ = c.meanwhile().askBook(c.life, s.order, Read{}, nil, func(b book.Book, _ []string) (book.Place, error) { return b.Place() })
 		}()
 	}
 }
 
 // unstoredNames are those that a lookout has found in the feed from some position on.
 type unstoredNames struct {
-	sealer  *sealer
+	sealer  sealer
 	from    uint64
 	since   time.Duration
 	all     []book.Name

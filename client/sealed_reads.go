@@ -12,7 +12,7 @@ import (
 )
 
 // readByNumber calls get with the ledger's id for one that a caller has typed.
-func readByNumber[T any](ctx context.Context, s *sealer, read Read, kind trade.Kind, id string, get func(id string) (*T, error)) (*T, error) {
+func readByNumber[T any](ctx context.Context, s sealer, read Read, kind trade.Kind, id string, get func(id string) (*T, error)) (*T, error) {
 	normal, err := normalizeID(kind, id)
 	if err != nil {
 		return get(id) // which says what is wrong with it
@@ -76,7 +76,7 @@ func openDrawings(view sealing.View, page DrawingPage) DrawingPage {
 }
 
 // ledgerDrawing returns the number that the ledger has for a drawing of a credit. It takes a stand-in too, so that a bank can refuse garbage.
-func (s *sealer) ledgerDrawing(ctx context.Context, read Read, credit, number string) (string, error) {
+func (s sealer) ledgerDrawing(ctx context.Context, read Read, credit, number string) (string, error) {
 	if number == "" || !trade.IsSealed(credit) {
 		return number, nil
 	}
@@ -104,7 +104,7 @@ func (s *sealer) ledgerDrawing(ctx context.Context, read Read, credit, number st
 }
 
 // withFiled adds to a view the documents that a filed write would issue. No voter has seen their labels, so they are not remembered.
-func (s *sealer) withFiled(view sealing.View, filed *trade.Event) sealing.View {
+func (s sealer) withFiled(view sealing.View, filed *trade.Event) sealing.View {
 	opened := map[sealing.Name]*sealing.Document{}
 	return func(name sealing.Name) *sealing.Document {
 		label := filed.LabelOf(name.Kind, name.ID)
@@ -121,7 +121,7 @@ func (s *sealer) withFiled(view sealing.View, filed *trade.Event) sealing.View {
 }
 
 // openDetails opens an event that is saved, or that may only be filed.
-func (s *sealer) openDetails(view sealing.View, e trade.Event) (trade.Event, Sealed) {
+func (s sealer) openDetails(view sealing.View, e trade.Event) (trade.Event, Sealed) {
 	subject := &e
 	if filed, err := (&trade.Instruction{Body: e.Filed}).Event(); err == nil {
 		subject, view = &filed, s.withFiled(view, &filed)
@@ -133,7 +133,7 @@ func (s *sealer) openDetails(view sealing.View, e trade.Event) (trade.Event, Sea
 	return opened, sealedAs(subject.Document, readable)
 }
 
-func (s *sealer) openInstruction(view sealing.View, in Instruction) Instruction {
+func (s sealer) openInstruction(view sealing.View, in Instruction) Instruction {
 	if filed := in.Details; filed.NamesSealed() || trade.IsSealed(filed.Claim.Credit) {
 		in.Details, in.Sealed = s.openDetails(s.withFiled(view, &filed), filed)
 		in.Body, in.Description = in.Details.Write().Body(), in.Details.Describe()+in.Note()
@@ -141,7 +141,7 @@ func (s *sealer) openInstruction(view sealing.View, in Instruction) Instruction 
 	return in
 }
 
-func (s *sealer) openEvent(view sealing.View, e Event) Event {
+func (s sealer) openEvent(view sealing.View, e Event) Event {
 	if e.Write.Op < entry.FirstGovernanceOp && trade.MayNameSealed(&e.Write) {
 		e.Details, e.Sealed = s.openDetails(view, e.Details)
 		if e.Description = e.Details.Describe() + e.Note(); e.Late {
@@ -151,7 +151,7 @@ func (s *sealer) openEvent(view sealing.View, e Event) Event {
 	return e
 }
 
-func (s *sealer) openHistory(view sealing.View, page HistoryPage) HistoryPage {
+func (s sealer) openHistory(view sealing.View, page HistoryPage) HistoryPage {
 	page.Events = slices.Clone(page.Events)
 	for i, e := range page.Events {
 		page.Events[i] = s.openEvent(view, e)
@@ -160,7 +160,7 @@ func (s *sealer) openHistory(view sealing.View, page HistoryPage) HistoryPage {
 }
 
 // openItem keeps the notes that follow the item's own summary.
-func (s *sealer) openItem(view sealing.View, item Item) Item {
+func (s sealer) openItem(view sealing.View, item Item) Item {
 	var readable bool
 	before, id := item.ownSummary(), item.ID
 	switch {
@@ -205,7 +205,7 @@ func (item *Item) maySeal() bool {
 }
 
 // openItems opens, in place, the items of a member's list. On another member's it searches only for what the profile's own have issued.
-func (s *sealer) openItems(ctx context.Context, read Read, member string, items []Item) error {
+func (s sealer) openItems(ctx context.Context, read Read, member string, items []Item) error {
 	saved := slices.Clone(items)
 	openWhere := func(own bool, depth uint64) error {
 		return s.open(ctx, read.settled(), depth, func(view sealing.View) {
@@ -220,7 +220,7 @@ func (s *sealer) openItems(ctx context.Context, read Read, member string, items 
 }
 
 // openPage passes on the result of a list's read.
-func (s *sealer) openPage(ctx context.Context, read Read, member string, page *ListPage, err error) (*ListPage, error) {
+func (s sealer) openPage(ctx context.Context, read Read, member string, page *ListPage, err error) (*ListPage, error) {
 	if err == nil {
 		err = s.openItems(ctx, read, member, page.Items)
 	}
@@ -230,7 +230,7 @@ func (s *sealer) openPage(ctx context.Context, read Read, member string, page *L
 	return page, nil
 }
 
-func (s *sealer) openPreview(ctx context.Context, saved *Preview) (*Preview, error) {
+func (s sealer) openPreview(ctx context.Context, saved *Preview) (*Preview, error) {
 	if !saved.Details.NamesSealed() && saved.Details.Op != trade.OpFileInstruction && !slices.ContainsFunc(saved.Effects, func(e Effect) bool { return e.After.maySeal() }) {
 		return saved, nil
 	}
@@ -255,7 +255,7 @@ func (s *sealer) openPreview(ctx context.Context, saved *Preview) (*Preview, err
 }
 
 // openSpan gives a span what its Events need.
-func (s *sealer) openSpan(ctx context.Context, query Query, span *Span) error {
+func (s sealer) openSpan(ctx context.Context, query Query, span *Span) error {
 	var events []Event
 	for i := 0; i < len(span.Entries) && s.keyring != nil && !query.NoKeys; i++ {
 		if e := span.Entries[i]; e.mayNameSealed() {
@@ -272,7 +272,7 @@ func (s *sealer) openSpan(ctx context.Context, query Query, span *Span) error {
 }
 
 // isConcerned tells whether an event is by a member whose seeds the profile has, or names one.
-func (s *sealer) isConcerned(e *Event) bool {
+func (s sealer) isConcerned(e *Event) bool {
 	return slices.ContainsFunc(s.keyring.Members(), func(member string) bool { return member == e.Member || trade.Mentions(member, e.Write) })
 }
 
@@ -286,7 +286,7 @@ func (e Entry) mayNameSealed() bool {
 }
 
 // openReason puts numbers and customers into the words of a failure. If their keys cannot be had, the ids and tokens stay.
-func (s *sealer) openReason(ctx context.Context, err error, own sealing.View, about []sealing.Name) error {
+func (s sealer) openReason(ctx context.Context, err error, own sealing.View, about []sealing.Name) error {
 	failure, ok := errors.AsType[*Error](err)
 	if !ok || s.keyring == nil || failure.Rule == RuleTwin { // Only their ids tell twins apart.
 		return err

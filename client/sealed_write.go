@@ -31,7 +31,7 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 		return k.Client.Write(ctx, write)
 	}
 	if e.Envelope, err = k.envelope(ctx, &e); err == nil {
-		if ctx.Value(previewing{}) != nil {
+		if k.errand.previews {
 			return k.Client.Write(ctx, write)
 		} else if saved, err = k.sendUnlessFiled(ctx, &e, write); !hasRule(err, trade.RuleOtherApproval) {
 			return saved, err

@@ -128,7 +128,7 @@ func (c *Client) Seal(ctx context.Context, change SealingChange) (keys governanc
 	if c.profile.Auditor || c.profile.GovernanceKey == nil && !c.options.Offline {
 		return keys, nil, c.checkWrite(&submission{ctx: ctx}, true, 0)
 	}
-	ctx, name := context.WithValue(ctx, forWrite{}, true), c.profile.Name
+	c, name := c.preparing(), c.profile.Name
 	roster, now, err := c.rosterAndTime(ctx)
 	if err != nil {
 		return keys, nil, err

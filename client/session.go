@@ -37,7 +37,7 @@ func (c *Client) floor(ctx context.Context) (uint64, error) {
 	if sure {
 		return c.pastBase(size), nil
 	}
-	newest, err := c.Get(context.WithValue(ctx, forWrite{}, true), Read{})
+	newest, err := c.preparing().Get(ctx, Read{})
 	if err != nil {
 		return 0, fmt.Errorf("%w; this read needs a majority, since the profile is read-only or its disk fails, or a program on it did not end well and may have seen more than it stored. "+
 			"To go on from what is stored, make the profile writable, and remove %s. %s", err, filepath.Join(c.profile.sessionPath(era(c.Order())), session.Marks), orEphemeral)
@@ -47,22 +47,18 @@ func (c *Client) floor(ctx context.Context) (uint64, error) {
 
 const orEphemeral = "To read without the profile's session, use --ephemeral, or Options.Ephemeral"
 
-// unshown marks a context that Unshown has returned.
+// unshown marks a context that Unshown has returned. It is for callers, who cannot give a read an errand.
 type unshown struct{}
 
 // Unshown returns a context for reads that only serve a write. They succeed even if the profile cannot store their position, so that a
 // full disk stops no write. A later program on the profile may then read an older state.
 func Unshown(ctx context.Context) context.Context { return context.WithValue(ctx, unshown{}, true) }
 
-func servesWrite(ctx context.Context) bool {
-	return ctx.Value(unshown{}) != nil || ctx.Value(forWrite{}) != nil || ctx.Value(wholeCallKey{}) != nil
-}
-
 // show moves the session to the size of a read's answer. If it fails, the answer must be withheld: the next program on the
 // profile could not tell that it had been given.
 func (c *Client) show(ctx context.Context, size uint64) error {
 	err := c.session.Observe(size)
-	if err == nil || servesWrite(ctx) {
+	if err == nil || c.errand.servesWrite() || ctx.Value(unshown{}) != nil {
 		return nil
 	}
 	if _, bounded := ctx.Deadline(); !bounded {
