@@ -42,7 +42,7 @@ func (q *looks) ask(ctx context.Context, c *Client, number book.Name, run func(*
 		q.next = &look{done: make(chan struct{})}
 	}
 	l, index := q.next, len(q.next.numbers)
-	if l.numbers = append(l.numbers, number); !q.running && c.network.enter() {
+	if l.numbers = append(l.numbers, number); !q.running && c.enter() {
 		q.running = true
 		go q.serve(c.meanwhile(), run)
 	}

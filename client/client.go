@@ -258,6 +258,9 @@ func (c *Client) keepTime() {
 	}
 }
 
+// enter adds a task to the background, unless the client is closing. The task must call c.background.Done.
+func (c *Client) enter() bool { return c.network.enter() }
+
 // sleep waits for d or a wake-up, and reports whether the client is still open.
 func (c *Client) sleep(d time.Duration, wake <-chan struct{}) bool {
 	select {

@@ -81,7 +81,7 @@ func (c *Client) tendProfile() {
 		if err != nil {
 			continue
 		}
-		if last = file; trust.Fingerprint() != c.Order().Fingerprint() && c.network.enter() {
+		if last = file; trust.Fingerprint() != c.Order().Fingerprint() && c.enter() {
 			c.takeUp(trust)
 			c.background.Done()
 		}

@@ -20,7 +20,7 @@ const forkPatience = 2 * time.Second
 
 // seekFork calls Options.Recovered in the background if the session was on a side of a fork that the orders have given up.
 func (c *Client) seekFork(trust *receipt.Trust) {
-	if c.options.Recovered == nil || trust.Order() == nil || !c.network.enter() {
+	if c.options.Recovered == nil || trust.Order() == nil || !c.enter() {
 		return
 	}
 	done := make(chan struct{})

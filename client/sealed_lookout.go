@@ -123,7 +123,7 @@ func (s sealer) postLookout(place book.Place) {
 	c, l := s.client, &s.lookout
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hurry != nil || !c.network.enter() {
+	if l.hurry != nil || !c.enter() {
 		return
 	}
 	hurry := make(chan struct{}, 1)
@@ -197,7 +197,7 @@ func (s sealer) openGranted(ctx context.Context, span *Span) (granted []*sealing
 }
 
 func (s sealer) fillBookMeanwhile() {
-	if c := s.client; s.lookout.filling.CompareAndSwap(false, true) && c.network.enter() {
+	if c := s.client; s.lookout.filling.CompareAndSwap(false, true) && c.enter() {
 		go func() {
 			defer c.background.Done()
 			defer s.lookout.filling.Store(false)
