@@ -91,21 +91,27 @@ func (s *session) newCaller() (*caller, error) {
 
 // next draws a call. It returns the bill as it is, or with version 0 if it is new, and as it must be afterwards.
 func (c *caller) next(issue bool) (sender int, before, after namedBill) {
+	sender, before, holder, customer := c.draw(issue)
+	if before.version == 0 {
+		before.id = fmt.Sprintf("%s/B%016X", c.cast.Names[sender], rand.Uint64())
+	}
+	return sender, before, namedBill{id: before.id, holder: holder, customer: fmt.Sprint("customer-", customer), version: before.version + 1}
+}
+
+// draw must not allocate. The collector could make it wait, with the lock that every call needs, and that would count as the system's time.
+func (c *caller) draw(issue bool) (sender int, bill namedBill, holder int, customer uint32) {
 	c.idleMu.Lock()
 	defer c.idleMu.Unlock()
-	after.holder, after.customer = c.cast.Bank(c.random.Uint64()), fmt.Sprint("customer-", c.random.Uint32())
+	holder, customer = c.cast.Bank(c.random.Uint64()), c.random.Uint32()
 	if issue || len(c.idle) == 0 || c.random.Float64() < issueShare {
-		sender = c.cast.Carrier(c.random.Uint64())
-		before.id = fmt.Sprintf("%s/B%016X", c.cast.Names[sender], rand.Uint64())
-	} else {
-		i, last := c.random.IntN(len(c.idle)), len(c.idle)-1
-		before, c.idle[i], c.idle = c.idle[i], c.idle[last], c.idle[:last]
-		if sender = before.holder; c.random.Float64() >= c.Handovers {
-			after.holder = sender
-		}
+		return c.cast.Carrier(c.random.Uint64()), bill, holder, customer
 	}
-	after.id, after.version = before.id, before.version+1
-	return sender, before, after
+	i, last := c.random.IntN(len(c.idle)), len(c.idle)-1
+	bill, c.idle[i], c.idle = c.idle[i], c.idle[last], c.idle[:last]
+	if c.random.Float64() >= c.Handovers {
+		holder = bill.holder
+	}
+	return bill.holder, bill, holder, customer
 }
 
 // call makes one write. A bill whose write is not answered rightly is left alone from then on.
