@@ -33,7 +33,7 @@ func (s actionSaver) checkTitlePasses(e *trade.Event, bill *Bill) error {
 	if e.Op == trade.OpTake {
 		terms, by = bill.Offer.OfferTerms, bill.Offer.To
 	}
-	if e.Version != bill.Version || by.Member != s.actor(e) || terms.Endorse || bill.Endorsee.IsZero() || bill.Endorsee == terms.To {
+	if e.Version != bill.Version || e.Op == trade.OpTake && bill.Lapsed || by.Member != s.actor(e) || terms.Endorse || bill.Endorsee.IsZero() || bill.Endorsee == terms.To {
 		return nil
 	}
 	return errorf(WrongCall, RuleTitleStays, "bill %s is %s, and the offer does not endorse it, so %v would hold it without the title and could not surrender it: "+

@@ -110,6 +110,20 @@ func (c *Client) Seals() bool {
 	return keyring != nil && keyring.Newest(c.profile.Name).NumberKey != nil
 }
 
+// ProfileSeals tells whether the new bills and credits of the profile in a folder would be sealed. It asks no node, and loads no signing key.
+func ProfileSeals(dir string) (bool, error) {
+	p, err := loadSettings(dir)
+	if err != nil {
+		return false, err
+	}
+	genesis, err := governance.ReadGenesis(p.path(GenesisFile))
+	if err != nil {
+		return false, err
+	}
+	seeds, err := p.ReadSeeds(genesis.ID())
+	return err == nil && (genesis.Charter.Sealed || len(seeds.Of(p.Name).NumberSecrets) > 0), err
+}
+
 // SealingChange says what Seal is to do. The zero value turns sealing on, or publishes the profile's keys again.
 type SealingChange struct {
 	// OnlyRead draws no number secret. The member can then be given sealed documents, and still issues clear ones.

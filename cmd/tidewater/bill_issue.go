@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/door"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -70,9 +72,26 @@ A bill cannot be taken back, so look first with --dry-run.`
 		if err := e.prepare(args); err != nil {
 			return err
 		}
+		if sealed, err := a.sealsBills(); err != nil {
+			return err
+		} else if err := bill.CheckSealed(); sealed && err != nil {
+			return a.failedWrite(cmd, err)
+		}
 		return a.printf(termsOf(bill), "Nothing was sent, and no node was asked. This would issue %s %v", bill.Number, termsOf(bill))
 	}
 	return e.Command
+}
+
+// sealsBills tells a dry run whether to apply the limits of sealed bills. A dry run needs no profile, and then cannot tell.
+func (a *app) sealsBills() (bool, error) {
+	if a.as == "" {
+		return false, nil
+	}
+	sealed, err := door.Read(a.profileDisk(), func() (bool, error) { return client.ProfileSeals(a.as) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return sealed, unreadableIsWrongCall(err)
 }
 
 // titleFlags adds the flags that say who gets a new bill.

@@ -32,6 +32,9 @@ func (a *app) offerCommands() []*cobra.Command {
 	return []*cobra.Command{offer.Command, take.Command}
 }
 
+// lapsedHint goes with the denial of any write on an offer that has lapsed.
+const lapsedHint = "Do not wait, unless the clocks have leapt. The holder can offer the bill anew, and 'bill retract' or 'bill decline' ends this offer for good."
+
 // possessionFlag adds --possession-only, and a hint to the error that its lack can cause.
 func possessionFlag(e *event, hint string) {
 	e.Flags().BoolVar(&e.action.PossessionOnly, "possession-only", false, "accept that the recipient does not get the title, and so cannot surrender the bill")

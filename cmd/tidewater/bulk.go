@@ -181,6 +181,11 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 		return err
 	}
 	if b.dryRun {
+		if sealed, err := a.sealsBills(); err != nil {
+			return err
+		} else if sealed {
+			items = asSealed(items)
+		}
 		return a.reportBulk(cmd, b, items)
 	}
 	return a.writing(cmd, nil, func(c *client.Client) error {
@@ -189,6 +194,20 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 		}
 		return a.reportBulk(cmd, b, b.keepReceipts(bulk.Issue(cmd.Context(), c, items, nil, client.InNameOf(b.inNameOf))))
 	})
+}
+
+// asSealed refuses the items that are sound, but could not be sealed.
+func asSealed(items iter.Seq[*bulk.Item]) iter.Seq[*bulk.Item] {
+	return func(yield func(*bulk.Item) bool) {
+		for item := range items {
+			if item.Err == nil && !item.Skipped {
+				item.Err = item.Bill.CheckSealed()
+			}
+			if !yield(item) {
+				return
+			}
+		}
+	}
 }
 
 // reportReading says each second how many documents have been read, and ends the reading if the command is interrupted.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
 )
 
 // failure is what --json shows of a write whose command did not finish.
@@ -62,6 +63,8 @@ func (a *app) failedWrite(cmd *cobra.Command, err error, picked ...string) error
 				next = "To renew it, run:\n  tidewater instruction renew"
 			}
 			err = fmt.Errorf("%w\n%s %s", err, next, f.Instruction)
+		} else if f.Rule == trade.RuleLapsed {
+			err = fmt.Errorf("%w\n%s", err, lapsedHint)
 		}
 		err = toRepeat(err, f.Repeat)
 	}

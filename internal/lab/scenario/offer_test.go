@@ -21,12 +21,17 @@ func TestOffersAndPaper(t *testing.T) {
 		bank3 1 bill take shipper1/B => not offered to bank3
 		bank2 0 bill take shipper1/B => passes to bank2
 		bank2 0 bill take shipper1/B --version 2 => Already saved
-		bank2 0 bill offer shipper1/B --to bank3 --against-payment --lapses-after 1ms`)
+		bank2 0 bill offer shipper1/B --to bank3 --against-payment --lapses-after 1ms
+		shipper1 0 bill issue --file samples/cover.txt --number TITLED --holder bank1 --endorsee bank1
+		bank1 0 bill offer shipper1/TITLED --to bank4 --possession-only --lapses-after 1ms`)
 	time.Sleep(50 * time.Millisecond)
 	d.script(`
 		bank3 0 record put clock moves
 		bank3 0 bill list --awaiting => the offer has lapsed
-		bank3 3 bill take shipper1/B => the offer has lapsed
+		bank3 3 bill take shipper1/B => the offer has lapsed; Do not wait
+		bank2 3 bill paid shipper1/B => the offer has lapsed; Do not wait
+		bank3 3 bill unwind shipper1/B => the offer has lapsed; Do not wait
+		bank4 3 bill take shipper1/TITLED => the offer has lapsed; Do not wait
 		bank2 0 bill surrender shipper1/B --for paper => for a switch to paper
 		bank3 0 bill list --awaiting => 0 listed
 		shipper1 0 bill list --awaiting => surrendered-for-paper

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -33,4 +34,18 @@ func TestASealedLedgerTakesNothingInTheClear(t *testing.T) {
 	if feed := d.shell("bank3", "tidewater feed --all --json", 0, "honour"); strings.Contains(feed, "PLANTED") {
 		t.Errorf("a rival reads %s", feed)
 	}
+}
+
+func TestADryRunKnowsTheLimitsOfSealedBills(t *testing.T) {
+	d := newSealedDesk(t, "shipper1")
+	long := "bank1:" + strings.Repeat("x", sealing.MaxCustomerLength+1)
+	d.write("bills", strings.ReplaceAll(`{"file": "a", "number": "A", "holder": "$LONG", "blank": true}
+		{"file": "b", "number": "B", "holder": "bank1", "consignee": "$LONG"}
+		{"file": "c", "number": "C", "holder": "bank1:acme", "blank": true}`, "$LONG", long))
+	d.script(strings.ReplaceAll(`
+		shipper1 1 bill issue --from bills --dry-run => the limit is 36; 1 would be sent, 2 refused
+		shipper2 0 bill issue --from bills --dry-run => 3 would be sent
+		shipper1 0 bill issue --from bills --dry-run --as '' => 3 would be sent
+		shipper1 1 bill issue --file a --number A --holder $LONG --blank --dry-run => the limit is 36
+		shipper2 0 bill issue --file a --number A --holder $LONG --blank --dry-run => would issue`, "$LONG", long))
 }
