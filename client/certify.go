@@ -12,6 +12,9 @@ const certifyTries = 5
 // Certify gets a receipt that proves, offline, a bill's present state and parties, or that it has never
 // been issued. Done.Event.Claim says which. It changes nothing, and any member may ask. A repeat under
 // the same reference gives the first receipt, whatever has happened to the bill since.
+//
+// Every member can read the number of a bill that has never been issued. So after a recovery, which may have
+// made a sealed bill of that number void, such a certificate takes EvenIfUnreadable.
 func (c *Client) Certify(ctx context.Context, id string, options ...Option) (*Done, error) {
 	return c.doEvent(ctx, trade.OpCertify, id, options)
 }
@@ -44,7 +47,7 @@ func (s actionSaver) fillClaim(ctx context.Context, e *trade.Event, isNew bool) 
 	}
 	bill, err := s.ledger.Bill(ctx, Read{}, e.Document)
 	if e.Claim = (trade.Claim{}); hasRule(err, trade.RuleNotFound) {
-		return nil
+		return s.keys.checkAbsence(e.Document)
 	} else if err != nil {
 		return err
 	}
@@ -52,4 +55,14 @@ func (s actionSaver) fillClaim(ctx context.Context, e *trade.Event, isNew bool) 
 		return s.checkEarlierClaims(ctx, *e)
 	}
 	return nil
+}
+
+// checkAbsence comes before a certificate that a bill was never issued. A recovery may have voided a sealed bill together with its
+// issuer's first number key. Nothing on the ledger tells that issuer from one that has never sealed.
+func (k *actionKeys) checkAbsence(id string) error {
+	if k.Order().Order() == nil || trade.IsSealed(id) || k.overruled {
+		return nil
+	}
+	return errorf(NotNow, RuleUnreadable, "there is no bill %q, and a certificate of that would show its number to every member, though a recovery may have voided "+
+		"a sealed bill of that number: name it by its sealed id or, if the number is no secret, say that the write is to go ahead even if it is unreadable", id)
 }

@@ -1,6 +1,10 @@
 package client
 
-import "errors"
+import (
+	"errors"
+
+	"tidewater.example/tidewater/receipt"
+)
 
 // An errand says what the steps of one call are for. A call that has one derives a Client that holds it, and takes its steps
 // on that. The derived Client shares all else with the first, and is never given to a caller.
@@ -12,6 +16,8 @@ type errand struct {
 	previews, forApproval bool
 	// call, if set, learns the outcome of each write.
 	call *wholeCall
+	// sealedUnder, if set, says that the writes issue a sealed id, with a key that fits only that recovery order.
+	sealedUnder *receipt.Trust
 	// afterVainRound, if set, is called whenever all nodes in reach have failed to answer a question.
 	afterVainRound func()
 }

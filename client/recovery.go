@@ -92,6 +92,7 @@ func (c *Client) tendProfile() {
 // so the session has gone back by then.
 func (c *Client) takeUp(trust *receipt.Trust) {
 	told, before := Recovery{Position: installed.Position(trust)}, installed.EraOf(c.Order())
+	c.writer.withdrawSealedBefore(trust)
 	c.verifier.Restart(trust)
 	c.network.relist(new(governance.Directory), told.Position)
 	c.sleep(tick, nil)

@@ -10,11 +10,14 @@ import (
 )
 
 // One call can make several writes: a clear one until its client knows that the issuer seals, and another first issue under each of
-// the issuer's seeds. The nodes answer only for the bytes that they get. This file keeps such an answer from passing for the call's.
+// the issuer's seeds and each recovery order. The nodes answer only for the bytes that they get. This file keeps such an answer from passing for the call's.
 // journal/bugs/trade/sealing-answered-from-stale-knowledge.md says what else was weighed.
 
 // isOutdated tells whether an action has failed in a form that rests on stale knowledge. It learns enough for a second attempt to do better.
 func (k *actionKeys) isOutdated(ctx context.Context, a *Action, failure error) (bool, error) {
+	if k.followOrder(ctx) {
+		return true, nil
+	}
 	cause, ok := errors.AsType[*Error](failure)
 	if !ok || cause.Result == Unknown {
 		return false, nil
@@ -87,7 +90,7 @@ func (k *actionKeys) checkFiledSeed(ctx context.Context) error {
 	return k.sealer.checkSeeds(roster.SealingOf(k.profile.Name), true)
 }
 
-// checkEarlierSeeds answers for the instruction, if any, under which a first issue was filed before the member took a new seed.
+// checkEarlierSeeds answers for the instruction, if any, under which a first issue was filed before a new seed or a recovery.
 // Otherwise a repeat would file it again, though it may have been cancelled. If two filings have raced, one that waits counts before one that is cancelled.
 func (k *actionKeys) checkEarlierSeeds(ctx context.Context, e *trade.Event, forApproval bool) error {
 	if !k.issuesAnew() {

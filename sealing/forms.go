@@ -6,19 +6,17 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// OtherForms returns a write that issues sealed ids as each of its issuer's other seeds would have made it. view has the new documents.
+// OtherForms returns a write that issues sealed ids as it would be under each of its issuer's other seeds, and before each recovery.
+// view has the new documents.
 func (k *Keyring) OtherForms(e trade.Event, view View) (forms []trade.Event) {
-	for _, s := range k.seeds {
-		if s.member != trade.Issuer(e.Document) {
-			continue
-		}
+	for s, recoveries := range k.origins(trade.Issuer(e.Document)) {
 		form, differs := e, false
 		move := func(name Name, label *trade.Label, customers ...*string) {
 			from := view.find(name)
 			if from == nil || label.IsZero() {
 				return
 			}
-			to := newDocument(name.Kind, name.ID, k.documentKey(s, name.Kind, name.ID))
+			to := newDocument(name.Kind, name.ID, k.documentKey(s, recoveries, name.Kind, name.ID))
 			plain, _ := from.decrypt("label", label.Box[1:])
 			label.Box, differs = append([]byte{format}, to.encrypt("label", plain)...), differs || to.Key != from.Key
 			for _, token := range customers {

@@ -12,6 +12,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -112,6 +113,24 @@ func TestANumberKeepsItsIDUnderANewSeedAndSharesNoMask(t *testing.T) {
 		}
 	}
 	t.Error("whoever has one key learns the other")
+}
+
+func TestEachRecoveryGivesANumberAnotherKey(t *testing.T) {
+	first, second := merkle.Hash{1}, merkle.Hash{2}
+	latest, keys := carrier.After(first, second), map[Key]bool{}
+	last, lastLabel := issue(latest, trade.KindBill, "shipper1/BL-1")
+	forms := latest.OtherForms(*granting(last, lastLabel), func(Name) *Document { return last })
+	for i, then := range []*Keyring{carrier.After(first), carrier} {
+		d, label := issue(then, trade.KindBill, "shipper1/BL-1")
+		if opened := must(latest.OpenAsIssuer(d.Kind, last.ID, label)); opened.Key != d.Key || !bytes.Equal(forms[i].Label.Box, label.Box) {
+			t.Errorf("the issue from before %d recoveries is not recognized", i+1)
+		}
+		keys[d.Key] = true
+	}
+	replaced, _ := issue(carrier.After(first, merkle.Hash{3}), trade.KindBill, "shipper1/BL-1")
+	if keys[replaced.Key], keys[last.Key] = true, true; len(keys) != 4 {
+		t.Errorf("four issues have %d keys", len(keys))
+	}
 }
 
 func TestATwinIsUnreadable(t *testing.T) {

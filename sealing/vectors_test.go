@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -53,6 +54,7 @@ func vectorOf(name string, d *Document, label trade.Label, key Key) labelVector 
 func TestTheVectorsAreUpToDate(t *testing.T) {
 	bill, label := issue(carrier, trade.KindBill, "shipper1/TWL-2027-000117")
 	credit, creditLabel := issue(bank, trade.KindCredit, "bank1/LC-2027-0042/EIGHTEEN+")
+	recovered, recoveredLabel := issue(carrier.After(merkle.Hash{1}), trade.KindBill, "shipper1/TWL-2027-000117")
 	other, _ := issue(carrier, trade.KindBill, "shipper1/BL-2")
 	plain, _ := bill.decrypt("label", label.Box[1:])
 	relabel := func(d *Document, numberKey []byte, plain string) trade.Label {
@@ -71,6 +73,7 @@ func TestTheVectorsAreUpToDate(t *testing.T) {
 		vectorOf("another number key", bill, relabel(bill, creditLabel.NumberKey, plain), bill.Key),
 		vectorOf("a number key of small order", bill, relabel(bill, append([]byte{1}, make([]byte, 31)...), plain), bill.Key),
 		vectorOf("too much padding", bill, relabel(bill, label.NumberKey, plain+pad("\x00")), bill.Key),
+		vectorOf("the bill after a recovery whose fingerprint is 0x01 and 31 zero bytes", recovered, recoveredLabel, recovered.Key),
 	}}, "", "  ")), '\n')
 	const path = "testdata/vectors.json"
 	if *update {

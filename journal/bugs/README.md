@@ -636,8 +636,10 @@ Bills, credits, documents and bulk issue.
 - [Three ways to a wrong share through a SWIFT message](trade/swift-messages-gave-wrong-shares.md)
 - [Two answers about a replacement misled the carrier](trade/replacement-receipts-misled.md)
 - [The first form of sealing trusted old seeds and false payees](trade/sealing-trusted-too-much.md)
-- [A client that was behind leaked numbers, approved blindly and denied saved writes (one case is open)](trade/sealing-answered-from-stale-knowledge.md)
+- [A client that was behind leaked numbers, approved blindly and denied saved writes](trade/sealing-answered-from-stale-knowledge.md)
 - [The printed repeat of a sealed write had no reference](trade/sealed-repeat-had-no-reference.md)
+- [A recovery let rivals read a number, or its next issue](trade/recovery-opened-sealed-bills.md)
+- [A dry run passed what could not be sealed, and two hints misled](trade/sealed-dry-run-and-hints.md)
 - [The check for twins could tell a rival's node a sealed number](trade/a-twin-check-told-rivals-the-number.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
 - [An approver could not see that a note was a grant](trade/a-grant-passed-for-a-note.md)

@@ -2,16 +2,12 @@ package scenario
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
-	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/sealing"
 	"tidewater.example/tidewater/trade"
@@ -188,48 +184,6 @@ func TestAMemberSealsWithItsKeysInAnHSMOrOffline(t *testing.T) {
 		shipper1 0 bill issue --file a --number A --holder bank1:acme --blank --as server
 		bank1    0 bill transfer shipper1/A --to shipper1:own
 		shipper1 0 bill show shipper1/A --as server => shipper1:own`)
-}
-
-func TestARecoveryRevivesNoStolenSeedAndNoClearNumbers(t *testing.T) {
-	t.Parallel()
-	d := newDeskOn(t, localnet.Options{Nodes: 3})
-	d.seal("shipper1", "bank1")
-	d.script(`shipper1 0 bill issue --file a --number KEPT --holder bank1:acme --blank`)
-	net := filepath.Dir(filepath.Dir(d.NodeDir("n1")))
-	must(0, d.Down())
-	must(0, os.CopyFS(d.path("backup"), os.DirFS(d.DataDir("n1"))))
-	must(0, d.Up(t.Context()))
-	d.seal("shipper2")
-	d.script(`
-		shipper1 0 member seal --new-seed
-		shipper1 0 bill issue --file b --number VOID --holder bank1:acme --blank
-		shipper2 0 bill issue --file b --number PLANTED --holder bank1:acme --blank
-		bank1    0 bill show shipper1/VOID`)
-	must(0, d.Down())
-	d.shell("bank1", fmt.Sprintf("rm -r %s %s %s && mv backup %[1]s", d.DataDir("n1"), d.NodeDir("n2"), d.NodeDir("n3")), 0)
-	d.script("bank1 0 recover --dir " + net)
-	must(0, d.Up(t.Context()))
-	bank := d.client("bank1")
-	_, err := bank.Transfer(t.Context(), "shipper2/"+planted, party("bank1:"+planted), client.AtVersion(1), forApproval)
-	d.wantNotNow("the filing on a void bill", err, trade.RuleNotFound)
-	known.Bug(t, "certified-after-a-void-seal", func() error {
-		if done, err := bank.Certify(t.Context(), "shipper2/"+planted); err == nil {
-			return known.Symptom("position %d has the number in the clear", done.Position)
-		} else if client.ResultOf(err) != client.NotNow {
-			return err
-		}
-		return nil
-	})
-	d.script(`
-		bank1    0 bill show shipper1/KEPT => bank1:acme
-		bank1    1 bill show shipper1/VOID
-		shipper1 3 bill issue --file b --number VOID --holder bank1:acme --blank => newer keys; member seal
-		shipper2 3 bill issue --file b --number FIRST --holder shipper2:acme --blank => the ledger lacks the keys
-		shipper1 0 member seal => Saved
-		shipper2 0 member seal => Saved
-		shipper1 0 bill issue --file c --number VOID --holder bank1:mill --blank
-		shipper2 0 bill issue --file b --number FIRST --holder shipper2:acme --blank
-		bank1    0 bill show shipper1/VOID => bank1:mill`)
 }
 
 func TestGarbageStopsNoListOrFeedAndGetsNoTitle(t *testing.T) {

@@ -10,5 +10,4 @@
 
 **Test.** `TestThePrintedCommandPicksNoNewVersion` now runs on a sealed ledger too, and repeats a drawing.
 
-The same test found that a number which is issued again after a recovery has voided it gets the same key, which the void holder may have. A key that depended on the recovery would make a repeat of a kept issue a different write.
-So the manual has an issuer take a new seed after such a recovery, and nothing enforces that.
+The same test found that a number which was issued again after a recovery got the key of its void issue. That [was fixed later](recovery-opened-sealed-bills.md).

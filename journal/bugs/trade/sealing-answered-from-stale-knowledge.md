@@ -21,7 +21,4 @@ The tests are in `internal/lab/scenario/sealed_stale_test.go` and `trade/sealed_
 - **Have voters refuse a first issue under an old seed.** The label would have to name the reading key, in 33 more bytes and in both verifiers. A saved issue would still differ from its repeat, so the second attempt is needed either way. Without that rule two filings can cross within a round trip. At most one can be approved, and the answers go by that one.
 - **Read the keys before every write of a profile with no seeds,** so that it never sends a sealed number to a node. That costs each clear write a round trip. It learns from its first denial instead, which reaches no ledger, and then sends no more. A refusal of a write on a version, other than a replacement, waits for no read.
 
-## What stays open
-
-If a recovery voids an issuer's first `member seal`, the ledger no longer knows that it seals. Until it runs that again, a `certify` of one of its void numbers is saved in the clear (`certified-after-a-void-seal`).
-Neither the rules nor a new profile can tell that from a true question about a clear issuer. A profile could remember across recoveries who has sealed, which has not been built.
+One more case, a certificate after a recovery, [was fixed later](recovery-opened-sealed-bills.md).
