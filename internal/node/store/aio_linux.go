@@ -42,7 +42,7 @@ type completion struct {
 
 // job is the reads of one caller.
 type job struct {
-	requests []request
+	requests []*request
 	next     int // the first that has not been submitted
 	left     int // that have not ended
 	ended    sync.WaitGroup
@@ -82,7 +82,7 @@ var theQueue = sync.OnceValue(func() *queue {
 })
 
 // readAsynchronously marks the reads that succeed. None is under way when it returns.
-func readAsynchronously(requests []request) {
+func readAsynchronously(requests []*request) {
 	q := theQueue()
 	if q == nil {
 		return
@@ -122,7 +122,7 @@ func (q *queue) submit() {
 	count := 0
 	for _, j := range q.jobs {
 		for ; j.next < len(j.requests) && len(q.spare) > 0; j.next, count = j.next+1, count+1 {
-			r, index := &j.requests[j.next], q.spare[len(q.spare)-1]
+			r, index := j.requests[j.next], q.spare[len(q.spare)-1]
 			q.kernelReads[index], q.spare = kernelRead{j, r}, q.spare[:len(q.spare)-1]
 			q.controls[count] = control{
 				request: index, fd: uint32(r.file.native.direct), offset: int64(r.page) * pageBytes,

@@ -31,9 +31,9 @@ func TestEachCallerGetsItsOwnPages(t *testing.T) {
 		callers.Go(func() {
 			random := rand.New(rand.NewPCG(uint64(caller), 0))
 			for range 10 {
-				requests := make([]request, 1+random.IntN(1<<random.IntN(10)))
+				requests := make([]*request, 1+random.IntN(1<<random.IntN(10)))
 				for i := range requests {
-					if requests[i] = (request{file: sound, page: random.IntN(pages + 5), into: aligned(pageBytes)}); random.IntN(20) == 0 {
+					if requests[i] = (&request{file: sound, page: random.IntN(pages + 5), into: aligned(pageBytes)}); random.IntN(20) == 0 {
 						requests[i].file = refused
 					}
 				}

@@ -48,6 +48,9 @@
 // asynchronous I/O. At most 256 reads are then at the disk at once, so that a sync never waits behind more. Where
 // asynchronous I/O is not available, reads take about twice the processor time.
 //
+// A node that starts preloads its newest tables: it reads their live rows in order into the page cache, up to
+// cache_bytes. Those tables are then read through that cache until they are merged.
+//
 // A table has up to 64 MiB or half a million rows.
 //
 // # Damage

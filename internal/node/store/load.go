@@ -236,7 +236,8 @@ func (l *loader) plan(lookups []lookup) error {
 		if used+size > len(l.pages) { // The earlier requests keep the old memory.
 			l.pages = aligned(max(used+size, min(2*(used+size), lookupsAtOnce*pageBytes)))
 		}
-		l.requests, used = append(l.requests, request{file: file, page: page, into: l.pages[used:][:size]}), used+size
+		direct := l.version.direct() && !k.table.preloaded.Load()
+		l.requests, used = append(l.requests, request{file: file, page: page, into: l.pages[used:][:size], direct: direct}), used+size
 	}
 	return nil
 }
@@ -251,7 +252,7 @@ func (l *loader) readSome(lookups []lookup) error {
 	if err := l.plan(lookups); err != nil {
 		return err
 	}
-	if waited, err := readAll(l.requests, l.version.direct()); err != nil {
+	if waited, err := readAll(l.requests); err != nil {
 		return err
 	} else if waited {
 		l.version.store.wentToDisk.Store(new(time.Now()))

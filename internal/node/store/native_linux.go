@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -56,16 +57,17 @@ func (f nativeFile) uncache() {
 }
 
 // readNatively does what it can of some reads without a goroutine for each.
-func readNatively(requests []request, direct bool) {
-	if direct {
-		readAsynchronously(requests)
-		return
-	}
-	// A page that is not cached is not waited for, but the system starts to read it.
+func readNatively(requests []request) {
+	var direct []*request
 	for i := range requests {
-		if r := &requests[i]; r.file.native.cached >= 0 {
+		if r := &requests[i]; r.direct {
+			direct = append(slices.Grow(direct, len(requests)-i), r)
+		} else if r.file.native.cached >= 0 { // A page that is not cached is not waited for, but the system starts to read it.
 			n, err := unix.Preadv2(r.file.native.cached, [][]byte{r.into}, int64(r.page)*pageBytes, unix.RWF_NOWAIT)
 			r.done = err == nil && n == len(r.into)
 		}
+	}
+	if direct != nil {
+		readAsynchronously(direct)
 	}
 }

@@ -22,4 +22,4 @@ func (nativeFile) readDirect([]byte, int64) error { return errors.ErrUnsupported
 
 func (nativeFile) uncache() {}
 
-func readNatively([]request, bool) {}
+func readNatively([]request) {}

@@ -22,10 +22,11 @@ var chunks = sync.Pool{New: func() any { return (*[chunkBytes]byte)(aligned(chun
 
 // request is the read of one block.
 type request struct {
-	file *tableFile
-	page int
-	into []byte // aligned
-	done bool
+	file   *tableFile
+	page   int
+	into   []byte // aligned
+	direct bool   // it passes the page cache by
+	done   bool
 }
 
 // The portable way to read side by side is goroutines, each of which costs about as much as a few reads from memory.
@@ -36,22 +37,22 @@ const (
 
 // readAll issues reads together. Whatever the system's own way leaves undone or fails at is read the portable way,
 // which is also the one that reports errors. waited is false if the page cache had them all.
-func readAll(requests []request, direct bool) (waited bool, err error) {
-	readNatively(requests, direct)
+func readAll(requests []request) (waited bool, err error) {
+	readNatively(requests)
 	left := 0
 	for i := range requests {
-		if !requests[i].done {
+		if waited = waited || requests[i].direct; !requests[i].done {
 			left++
 		}
 	}
 	if left == 0 {
-		return direct, nil
+		return waited, nil
 	}
 	var next atomic.Int64
 	read := func() error {
 		for i := next.Add(1); i <= int64(len(requests)); i = next.Add(1) {
 			if r := &requests[i-1]; !r.done {
-				if err := r.file.readPages(r.into, r.page, direct); err != nil {
+				if err := r.file.readPages(r.into, r.page, r.direct); err != nil {
 					return err
 				}
 			}

@@ -18,6 +18,8 @@ type table struct {
 	file    atomic.Pointer[tableFile] // nil while it is not open
 	summary []byte
 	users   atomic.Int32 // the runs that list it, and a scrub
+
+	preloaded atomic.Bool // its live rows have been brought into the page cache
 }
 
 // openTable reads a table's summary, with or without the filter.

@@ -11,7 +11,6 @@ type View struct {
 	active, frozen changes
 	held           [2]*memtable
 	version        *version
-	leftOut        int // of the version's oldest runs
 }
 
 // View returns the state after the last Write, whether flushed or not. It is cheap, and never delays a Write.
@@ -23,25 +22,6 @@ func (s *Store) View() (*View, error) {
 	}
 	return &View{at: s.active.at, active: s.active.hold(), frozen: s.frozen.hold(), held: [2]*memtable{s.active, s.frozen}, version: s.current.hold()}, nil
 }
-
-// RecentView is View without the archive, and without the older runs once the newer ones have so many bytes. It lacks
-// the rows that have not changed lately, and each row that it has is right.
-func (s *Store) RecentView(bytes uint64) (*View, error) {
-	v, err := s.View()
-	if err != nil {
-		return nil, err
-	}
-	for i, r := range v.runs() {
-		if r.tier > baseTier || r.diskBytes > bytes {
-			v.leftOut = len(v.version.runs) - i
-			break
-		}
-		bytes -= r.diskBytes
-	}
-	return v, nil
-}
-
-func (v *View) runs() []*run { return v.version.runs[:len(v.version.runs)-v.leftOut] }
 
 // Progress returns that of the view's Write.
 func (v *View) Progress() Progress { return v.at }
@@ -66,7 +46,7 @@ func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error
 		w.addChanges(v.active)
 		w.addChanges(v.frozen)
 	}
-	for _, r := range v.runs() {
+	for _, r := range v.version.runs {
 		w.addRun(r, wanted)
 	}
 	return w.walk(func(r *row) bool { return r.deleted || visit(r.key, r.value) })
@@ -92,7 +72,7 @@ func (v *View) Ranges(size uint64, limit int) []Range {
 // samples returns, in order, keys from the separators with the bytes that follow each, several for a range of some size.
 func (v *View) samples(size uint64) (samples []Range, total uint64) {
 	step := int(max(1, min(size/(16*separatorGroup*pageBytes), 1<<20)))
-	for _, r := range v.runs() {
+	for _, r := range v.version.runs {
 		for _, t := range r.tables {
 			groups := t.separators.groups()
 			for i := 0; i < groups; i += step {
