@@ -15,11 +15,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/client/internal/dial"
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
@@ -117,16 +119,15 @@ type common struct {
 	noPicksUntil atomic.Int64 // by elapsed
 	loadedSeeds  []byte
 
-	handshakeTurn chan struct{} // full while the credential signs for one; see handshakeKey
+	replaceFile atomic.Pointer[func(string, []byte, os.FileMode) error] // if set, it stores the directory; for tests
 
 	verifier   *verifier.Verifier
-	network    network
+	network    network.Network
 	writer     writer
 	gets       gets
 	resets     provenResets
 	followed   recentlyFollowed
 	book       bookFile
-	boxes      sync.Pool // of remindedBox
 	session    session.Session
 	readings   readings
 	disk       profileDisk
@@ -171,7 +172,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	}
 	c := &Client{common: &common{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}}
 	c.life, c.end = context.WithCancel(context.Background())
-	c.handshakeTurn, c.book.filling = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.book.filling = make(chan struct{}, 1)
 	c.disk = newProfileDisk(c.life, profile.Dir, options)
 	if options.Governing {
 		c.credential = profile.GovernanceKey
@@ -206,7 +207,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 		return nil, err
 	}
 	c.writer.start(c)
-	c.network.start(c, cache)
+	c.network.Start(c.networkConfig(), cache)
 	c.background.Go(c.keepTime)
 	if profile.Dir != "" {
 		c.tended = make(chan struct{})
@@ -216,6 +217,16 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	return c, nil
 }
 
+func (c *Client) networkConfig() network.Config {
+	p, o := c.profile, &c.options
+	return network.Config{
+		Life: c.life, Background: &c.background, Opened: c.opened, Writer: &c.writer, Backlog: &c.writer.backlog,
+		Genesis: c.genesis, Verifier: c.verifier, Order: c.Order, OwnClock: c.ownClock, Credential: c.credential,
+		Member: p.Name, Trust: p.Trust, Seeds: p.Seeds, Addresses: p.Addresses, SettingsPath: p.path(settingsFile),
+		Dial: o.Dial, Connections: o.Connections, Timeout: o.Timeout, NoDetours: o.NoDetours,
+	}
+}
+
 // Close ends every call that is still waiting, and reports if the session could not be stored in the profile.
 // It waits for callbacks of Submit, so they must not call it.
 func (c *Client) Close() (err error) {
@@ -223,7 +234,7 @@ func (c *Client) Close() (err error) {
 		c.awaitForkSought()
 		c.end()
 		c.writer.stop()
-		c.network.stop()
+		c.network.Stop()
 		c.background.Wait()
 		if c.tended != nil {
 			c.background.Go(func() { door.Wait(c.tended) })
@@ -251,23 +262,27 @@ func (c *Client) elapsed() time.Duration { return time.Since(c.opened) }
 // was itself paused does not blame its connections.
 func (c *Client) keepTime() {
 	for ticked := tick; c.sleep(tick, nil); ticked += tick {
-		c.network.checkLinks()
+		c.network.Tick()
 		if c.writer.tick(); ticked%sweepTime == 0 {
-			c.forgetFinished()
+			c.network.Sweep(c.writer.keepFinished)
 		}
 	}
 }
 
-// enter adds a task to the background, unless the client is closing. The task must call c.background.Done.
-func (c *Client) enter() bool { return c.network.enter() }
-
 // sleep waits for d or a wake-up, and reports whether the client is still open.
-func (c *Client) sleep(d time.Duration, wake <-chan struct{}) bool {
-	select {
-	case <-c.life.Done():
-		return false
-	case <-time.After(d):
-	case <-wake:
+func (c *Client) sleep(d time.Duration, wake <-chan struct{}) bool { return c.network.Sleep(d, wake) }
+
+// enter adds a task to the background, unless the client is closing. The task must call c.background.Done.
+func (c *Client) enter() bool { return c.network.Enter() }
+
+func (c *Client) openVerifier(trust *receipt.Trust) error {
+	if other := c.options.ShareWith; other != nil {
+		if c.verifier = other.verifier; c.verifier.Trust().ID() != trust.ID() {
+			return errors.New("the client to share with is of another ledger")
+		}
+		c.verifier.Restart(trust)
+		return nil
 	}
-	return true
+	c.verifier = verifier.New(trust)
+	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/client/internal/network"
 )
 
 // Rows, a member's feed and refusals come with no proof. A profile takes them from a node that it trusts. From any
@@ -14,7 +16,7 @@ import (
 
 // A word is one node's answer.
 type word[T any] struct {
-	from   *link
+	from   *network.Link
 	answer T
 }
 
@@ -40,7 +42,7 @@ var (
 // round decides, and if only two nodes are up, they are asked again.
 type crossCheck[T any] struct {
 	client   *Client
-	question question
+	question network.Question
 	matter   matter[T]
 
 	events     chan event[T]
@@ -50,23 +52,23 @@ type crossCheck[T any] struct {
 	began      time.Duration // when this one did
 	waiting    int           // seats of this round that have yet to bring a word
 	comparing  int
-	dissenters []*node // that have failed to agree with another
-	dispute    error   // the last such failure
+	dissenters []*network.Node // that have failed to agree with another
+	dispute    error           // the last such failure
 }
 
 // An event ends a seat or a comparison.
 type event[T any] struct {
 	word[T]
-	other *link // set if it ends the comparison with this node's word
+	other *network.Link // set if it ends the comparison with this node's word
 	err   error
 }
 
 // agreed returns the answer that two members' nodes give, or one trusted node. The caller may have heard one word already.
-func agreed[T any](ctx context.Context, c *Client, q question, m matter[T], heard ...word[T]) (T, error) {
-	if len(heard) > 0 && heard[0].from.node.trusted {
+func agreed[T any](ctx context.Context, c *Client, q network.Question, m matter[T], heard ...word[T]) (T, error) {
+	if len(heard) > 0 && heard[0].from.Node.Trusted {
 		return heard[0].answer, nil
 	}
-	q.begin(ctx, c)
+	q.Begin(ctx, &c.network)
 	x := &crossCheck[T]{client: c, question: q, matter: m, words: slices.Clone(heard), events: make(chan event[T]), over: make(chan struct{})}
 	defer close(x.over)
 	ctx, cancel := context.WithCancel(ctx)
@@ -87,7 +89,7 @@ func (x *crossCheck[T]) run(ctx context.Context) (none T, _ error) {
 			switch {
 			case e.other == nil && e.err != nil:
 				return none, x.explain(e.err)
-			case e.other == nil && (!e.from.node.trusted || x.question.node != "" && e.from.node.name != x.question.node):
+			case e.other == nil && (!e.from.Node.Trusted || x.question.Node != "" && e.from.Node.Name != x.question.Node):
 				x.compare(ctx, e.word)
 			case e.err == nil:
 				x.shunOutvoted(e)
@@ -101,11 +103,11 @@ func (x *crossCheck[T]) run(ctx context.Context) (none T, _ error) {
 				next = time.After(x.patience())
 			}
 		case <-next:
-			if next = nil; x.question.timeLeft(x.client) > 0 {
-				x.earlier, x.words, rest = x.words, nil, min(max(2*rest, firstPause), tick)
+			if next = nil; x.question.TimeLeft(&x.client.network) > 0 {
+				x.earlier, x.words, rest = x.words, nil, min(max(2*rest, network.FirstPause), tick)
 				x.openSeats(ctx)
 			} else if x.comparing == 0 {
-				return none, x.explain(gaveUp(ctx, x.client.network.obstacle("")))
+				return none, x.explain(errorOf(network.GaveUp(ctx, x.client.network.Obstacle(""))))
 			}
 		}
 	}
@@ -113,26 +115,26 @@ func (x *crossCheck[T]) run(ctx context.Context) (none T, _ error) {
 
 // patience is how long a comparison may rightly take. It may need a call that is as slow as the words were.
 func (x *crossCheck[T]) patience() time.Duration {
-	return readPatience + 2*(x.client.elapsed()-x.began)
+	return network.ReadPatience + 2*(x.client.elapsed()-x.began)
 }
 
 // openSeats asks for as many words as this round lacks.
 func (x *crossCheck[T]) openSeats(ctx context.Context) {
 	x.began = x.client.elapsed()
-	for i, s := range newSeats() {
+	for i, s := range network.NewSeats() {
 		q := x.question
-		q.seat = s
+		q.Seat = s
 		for _, w := range x.earlier {
-			q.avoid = append(q.avoid, w.from.node.name)
+			q.Avoid = append(q.Avoid, w.from.Node.Name)
 		}
 		switch {
 		case i < len(x.words):
-			s.hold(x.words[i].from.node)
+			s.Hold(x.words[i].from.Node)
 			continue
 		case i > 0:
-			q.node = ""
-		case q.node != "":
-			s.hold(x.client.network.named(q.node))
+			q.Node = ""
+		case q.Node != "":
+			s.Hold(x.client.network.Named(q.Node))
 		}
 		x.waiting++
 		go func() {
@@ -144,13 +146,14 @@ func (x *crossCheck[T]) openSeats(ctx context.Context) {
 }
 
 // hear returns the word of the first node that gives one.
-func hear[T any](ctx context.Context, c *Client, q question, m matter[T]) (w word[T], err error) {
-	err = c.askAround(ctx, q, func(from *link, body []byte) (err error) {
+func hear[T any](ctx context.Context, c *Client, q network.Question, m matter[T]) (w word[T], err error) {
+	q.AfterVainRound = c.errand.afterVainRound
+	failure := c.network.Ask(ctx, q, func(from *network.Link, body []byte) (err error) {
 		w.from = from
 		w.answer, err = m.read(body)
 		return err
 	})
-	return w, err
+	return w, failed(failure)
 }
 
 func (x *crossCheck[T]) tell(e event[T]) {
@@ -163,10 +166,10 @@ func (x *crossCheck[T]) tell(e event[T]) {
 // compare begins to compare a new word with the others that could bear it out.
 func (x *crossCheck[T]) compare(ctx context.Context, w word[T]) {
 	for _, other := range slices.Concat(x.words, x.earlier) {
-		a, b := w.from.node, other.from.node
-		if named := x.question.node; a.owner != b.owner && (named == "" || named == a.name || named == b.name) {
+		a, b := w.from.Node, other.from.Node
+		if named := x.question.Node; a.Owner != b.Owner && (named == "" || named == a.Name || named == b.Name) {
 			x.comparing++
-			ctx, cancel := context.WithTimeout(ctx, max(x.patience(), x.question.timeLeft(x.client)))
+			ctx, cancel := context.WithTimeout(ctx, max(x.patience(), x.question.TimeLeft(&x.client.network)))
 			go func() {
 				defer cancel()
 				answer, err := x.matter.agree(ctx, other, w)
@@ -179,8 +182,8 @@ func (x *crossCheck[T]) compare(ctx context.Context, w word[T]) {
 
 func (x *crossCheck[T]) noteDispute(e event[T]) {
 	x.comparing--
-	x.dispute = fmt.Errorf("nodes %s and %s do not agree: %w", e.other.node.name, e.from.node.name, e.err)
-	for _, n := range []*node{e.from.node, e.other.node} {
+	x.dispute = fmt.Errorf("nodes %s and %s do not agree: %w", e.other.Node.Name, e.from.Node.Name, e.err)
+	for _, n := range []*network.Node{e.from.Node, e.other.Node} {
 		if !errors.Is(e.err, errIncomparable) && !slices.Contains(x.dissenters, n) {
 			x.dissenters = append(x.dissenters, n)
 		}
@@ -191,8 +194,8 @@ func (x *crossCheck[T]) noteDispute(e event[T]) {
 // lies or lags does not cost every read a second round.
 func (x *crossCheck[T]) shunOutvoted(end event[T]) {
 	for _, n := range x.dissenters {
-		if n != end.from.node && (end.other == nil || n != end.other.node) {
-			n.shun()
+		if n != end.from.Node && (end.other == nil || n != end.other.Node) {
+			n.Shun()
 		}
 	}
 }
@@ -207,12 +210,12 @@ func (x *crossCheck[T]) explain(err error) error {
 		return err
 	case x.dispute != nil:
 		e = errorf(NotNow, RuleUnconfirmed, "no two members' nodes have given the same answer: %v", x.dispute)
-	case x.question.node != "" && words[0].from.node.name != x.question.node: // it is the named node that has failed
+	case x.question.Node != "" && words[0].from.Node.Name != x.question.Node: // it is the named node that has failed
 		return err
 	case cause.Node != "":
-		e = unconfirmed(words[0].from.node, "has answered ("+cause.Reason+")")
+		e = errorOf(words[0].from.Node.Unconfirmed("has answered (" + cause.Reason + ")"))
 	default:
-		e = unconfirmed(words[0].from.node, "has answered")
+		e = errorOf(words[0].from.Node.Unconfirmed("has answered"))
 	}
 	e.ended = cause.ended
 	return e

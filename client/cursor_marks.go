@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -23,7 +24,7 @@ const recentPages = 256
 type reading struct {
 	marks  trail.Trail     // thinned with their distance from the newest
 	recent []merkle.Prefix // the ends of the latest pages, which thinning would take from a reader that lags
-	from   *link           // the history of its node has the newest of the marks
+	from   *network.Link   // the history of its node has the newest of the marks
 }
 
 func (r reading) has(mark merkle.Prefix) bool {
@@ -43,7 +44,7 @@ func (r *readings) of(era string) reading {
 }
 
 // add notes marks of the same history, of which the last is the end of a page. A link is given if its node has all that was read before.
-func (r *readings) add(era string, marks trail.Trail, from *link) {
+func (r *readings) add(era string, marks trail.Trail, from *network.Link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byEra == nil {
@@ -83,7 +84,7 @@ func (c *Client) marksAt(p *pin, from uint64) trail.Trail {
 // markPage notes where a page of a pinned query has ended. It refuses one that is of another history than those before.
 func (c *Client) markPage(ctx context.Context, query Query, span *Span) error {
 	p := query.pin.Load()
-	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), (*link)(nil)
+	read, resumed, checked := c.readings.of(p.era), p.marks.UpTo(span.tree.Size), (*network.Link)(nil)
 	if cover := p.marks.Through(query.From).Newest(); query.From <= p.from && cover.Size > span.tree.Size {
 		return errorf(NotNow, RuleUnconfirmed, "node %s has %d entries, and cannot yet show that it has the history of this cursor, whose page had %d", span.Node, span.tree.Size, cover.Size)
 	} else if query.From > p.from || read.has(resumed.Newest()) {
@@ -135,7 +136,7 @@ func (c *Client) marksFrom(ctx context.Context, span *Span, size uint64) (trail.
 	defer cancel()
 	marks, err := c.proveMarks(brief, span.Node, size)
 	if err != nil && !isLost(err) && ctx.Err() == nil { // A node that gave pages and no proofs could hold the feed to a crawl.
-		span.from.node.shun()
+		span.from.Node.Shun()
 	}
 	return marks, err
 }

@@ -112,7 +112,7 @@ func (c *Client) rosterAndTime(ctx context.Context) (*governance.Roster, entry.T
 		return nil, 0, err
 	}
 	roster, err := governance.DecodeRoster(read.Values[0])
-	return roster, c.network.presentTime(read.Time), err
+	return roster, c.network.PresentTime(read.Time), err
 }
 
 func (c *Client) newDraft(key governance.Key, now entry.Time, resets uint64, w entry.Write) *Draft {

@@ -37,7 +37,7 @@ func dryRunOf(ctx context.Context, c *Client, write entry.Write, forApproval boo
 		for i, key := range keys {
 			run.rows[string(key)] = state.Values[i]
 		}
-		by := rules.Context{Position: state.Position + 1, Time: c.network.presentTime(state.Time), Member: c.profile.Name, Key: c.profile.WriterKeyNumber}
+		by := rules.Context{Position: state.Position + 1, Time: c.network.PresentTime(state.Time), Member: c.profile.Name, Key: c.profile.WriterKeyNumber}
 		if run.verdict = run.judge(write, forApproval, by); len(run.lacking) > 0 {
 			keys = append(keys, run.lacking...)
 			continue

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
@@ -42,15 +43,15 @@ func (r Result) String() string {
 // The rules of failures that are no rule's answer. Packages trade and governance name the others.
 const (
 	RuleBusy        = "busy"                   // the leader, or this client, has too much waiting
-	RuleNoLeader    = "no-leader"              // none is in reach
-	RuleNoAnswer    = "no-answer"              // the node that was asked gave none
-	RuleBadAnswer   = "bad-answer"             // the last answer did not verify
-	RuleUnconfirmed = "unconfirmed"            // a node that the profile does not trust has answered, and no other member's node has agreed
-	RuleNoNode      = "no-node"                // the directory lists no node of that name
-	RuleForbidden   = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
+	RuleNoLeader    = network.RuleNoLeader     // none is in reach
+	RuleNoAnswer    = network.RuleNoAnswer     // the node that was asked gave none
+	RuleBadAnswer   = network.RuleBadAnswer    // the last answer did not verify
+	RuleUnconfirmed = network.RuleUnconfirmed  // a node that the profile does not trust has answered, and no other member's node has agreed
+	RuleNoNode      = network.RuleNoNode       // the directory lists no node of that name
+	RuleForbidden   = network.RuleForbidden    // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt   = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
-	RuleClosed      = "closed"                 // the client was closed
-	RuleCannotSign  = "cannot-sign"            // the HSM or other signer that holds the key is away, locked or silent
+	RuleClosed      = network.RuleClosed       // the client was closed
+	RuleCannotSign  = network.RuleCannotSign   // the HSM or other signer that holds the key is away, locked or silent
 	RuleLostEntry   = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleAwaitingApproval     = "awaiting-approval"     // the write is filed as Error.Instruction, which a second key has yet to approve
@@ -108,25 +109,6 @@ func errorf(result Result, rule, format string, args ...any) *Error {
 	return &Error{Result: result, Rule: rule, Reason: fmt.Sprintf(format, args...), MayBeSaved: result == Unknown}
 }
 
-func errClosed() *Error { return errorf(NotNow, RuleClosed, "the client is closed") }
-
-// explain turns what went wrong at one node into the error to report if nothing better follows.
-func explain(node string, err error) *Error {
-	if failure, ok := errors.AsType[*protocol.Failure](err); ok {
-		result := NotNow
-		if failure.Code == protocol.CodeInvalid && failure.Detail != protocol.DetailUnknownCall || failure.Code == protocol.CodeForbidden {
-			result = Refused
-		}
-		e := errorf(result, failure.Code.String(), "node %s: %s", node, failure.Reason)
-		e.Node, e.detail = node, failure.Detail
-		return e
-	}
-	if errors.Is(err, errLinkLost) {
-		return errorf(NotNow, RuleNoAnswer, "node %s: %v", node, err)
-	}
-	return errorf(NotNow, RuleBadAnswer, "node %s gave an answer that does not verify: %v", node, err)
-}
-
 // unjudged softens, for a write, an answer that is about its key or its request. The same write may have
 // been saved under another key, or may yet be.
 func (e *Error) unjudged() *Error {
@@ -176,15 +158,26 @@ func savedButUnread(ctx context.Context, saved *Saved, part string, cause error)
 	return unsure
 }
 
-// gaveUp is the error of a call that ran out of time, given the last thing that held it up. A call that was cancelled
-// may have waited for no time at all, so its reason blames no node.
-func gaveUp(ctx context.Context, last *Error) *Error {
-	e := errorf(NotNow, last.Rule, "gave up waiting: %s", last.Reason)
-	e.Node, e.detail = last.Node, last.detail
-	if e.ended = ctx.Err(); e.ended == nil {
-		e.ended = context.DeadlineExceeded
-	} else if errors.Is(e.ended, context.Canceled) {
-		e.Reason = fmt.Sprintf("stopped before it had finished: %v", context.Cause(ctx))
+// errorOf gives a failure of the network its public form.
+func errorOf(f *network.Failure) *Error {
+	e := &Error{Result: NotNow, Rule: f.Rule, Reason: f.Reason, Node: f.Node, detail: f.Detail, ended: f.Ended, objection: f.Objection}
+	if f.Refused {
+		e.Result = Refused
 	}
 	return e
+}
+
+// failed is errorOf for a failure that may be nil.
+func failed(f *network.Failure) error {
+	if f == nil {
+		return nil
+	}
+	return errorOf(f)
+}
+
+func errClosed() *Error { return errorOf(network.Closed()) }
+
+// gaveUp is the error of a call that ran out of time, given the last thing that held it up.
+func gaveUp(ctx context.Context, last *Error) *Error {
+	return errorOf(network.GaveUp(ctx, &network.Failure{Rule: last.Rule, Reason: last.Reason, Node: last.Node, Detail: last.detail}))
 }

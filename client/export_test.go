@@ -11,30 +11,17 @@ import (
 )
 
 // OpenCalls returns how many calls the client still holds, on all its links.
-func (c *Client) OpenCalls() (count int) {
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	for _, n := range c.network.nodes {
-		for _, l := range n.openLinks() {
-			l.mu.Lock()
-			count += len(l.calls)
-			l.mu.Unlock()
-		}
-	}
-	return count
-}
+func (c *Client) OpenCalls() int { return c.network.OpenCalls() }
 
 // HangCache makes each write of the directory to the profile wait until it is released. hung is closed once one does.
 func (c *Client) HangCache() (hung <-chan struct{}, release func()) {
 	begun, released := make(chan struct{}), make(chan struct{})
 	begin := sync.OnceFunc(func() { close(begun) })
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	c.network.replaceFile = func(string, []byte, os.FileMode) error {
+	c.replaceFile.Store(new(func(string, []byte, os.FileMode) error {
 		begin()
 		<-released
 		return os.ErrDeadlineExceeded
-	}
+	}))
 	return begun, func() { close(released) }
 }
 
@@ -42,7 +29,7 @@ func (c *Client) HangCache() (hung <-chan struct{}, release func()) {
 var IsLost = isLost
 
 // PresentTime returns the time by which the client calls a credit expired, or a proposal lapsed.
-func (c *Client) PresentTime() entry.Time { return c.network.presentTime(0) }
+func (c *Client) PresentTime() entry.Time { return c.network.PresentTime(0) }
 
 // TakeUp is what the client does with a recovery order that it finds in its profile.
 func (c *Client) TakeUp(trust *receipt.Trust) { c.takeUp(trust) }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -23,11 +24,11 @@ type pageMatter struct {
 	known bool
 }
 
-func (m *pageMatter) question(node string) question {
+func (m *pageMatter) question(node string) network.Question {
 	if m.noKeys {
-		return question{kind: protocol.KindEntries, body: &m.call.Entries, node: node}
+		return network.Question{Kind: protocol.KindEntries, Body: &m.call.Entries, Node: node}
 	}
-	return question{kind: protocol.KindEvents, body: &m.call, node: node}
+	return network.Question{Kind: protocol.KindEvents, Body: &m.call, Node: node}
 }
 
 // confirm returns as much of one node's page as another member's node agrees with.
@@ -78,7 +79,7 @@ func (m *pageMatter) agree(_ context.Context, short, long word[*Span]) (*Span, e
 	}
 	// A node that ends its pages early could hold the feed to a crawl.
 	if from := m.call.From; span.Next-from < (min(long.answer.Next, span.Certificate.Size)-from)/2 {
-		short.from.node.shun()
+		short.from.Node.Shun()
 	}
 	if long.answer.Certificate.Size > span.Certificate.Size {
 		span.Certificate = long.answer.Certificate

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/internal/protocol"
@@ -14,7 +15,7 @@ import (
 type flight struct {
 	*outbox.Flight
 	writer     *writer
-	link       *link
+	link       *network.Link
 	request    entry.Request
 	id         protocol.RequestID
 	unsent     sync.WaitGroup     // until the request is signed, and queued on its link
@@ -41,7 +42,7 @@ func send(run []*outbox.Flight) {
 			f.unsigned(f.unsignable)
 			continue
 		}
-		f.link.askOnce(protocol.KindAbridge, &f.link.abridged)
+		f.link.Abridge()
 		if f.Old {
 			kind = protocol.KindOldWrite
 		}
@@ -50,19 +51,19 @@ func send(run []*outbox.Flight) {
 		}
 		kind, body := f.call(kind)
 		if owed != nil && (i+1 == len(run) || run[i+1].Old != f.Old || run[i+1].Owner.(*flight).link != f.link) {
-			_, _ = f.link.queue(protocol.KindClearance, protocol.Raw(nil), openCall{waiter: owed})
+			_ = f.link.Queue(protocol.KindClearance, protocol.Raw(nil), owed)
 			owed = nil
 		}
-		err := f.checkReleases()
+		err := f.link.CheckReleases()
 		if err == nil {
-			_, err = f.link.queue(kind, body, openCall{waiter: f})
+			err = f.link.Queue(kind, body, f)
 		}
 		if f.unsent.Done(); err != nil {
 			f.failed(err, true)
 		}
 	}
 	for _, f := range slices.Backward(run) {
-		f.Owner.(*flight).link.push(true)
+		f.Owner.(*flight).link.Push(true)
 	}
 }
 
@@ -95,16 +96,16 @@ func (f *flight) call(kind protocol.Kind) (protocol.Kind, protocol.Body) {
 // clearance is a call that a node answers once it has passed some flights on. It comes before the last of them.
 type clearance []*flight
 
-func (c clearance) answered(a answer) {
+func (c clearance) Answered(a network.Answer) {
 	w := c[0].writer
-	if a.err != nil {
+	if a.Err != nil {
 		return
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.client.elapsed()
 	for _, f := range c {
-		w.box.Cleared(now, f.Flight, f.link.roundTrip)
+		w.box.Cleared(now, f.Flight, f.link.RoundTrip)
 	}
 	w.rouse()
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -42,8 +43,8 @@ type sharedGet struct {
 }
 
 // get is Get for a linearizable read of a few keys. If a shared call fails, each caller goes on alone, to its own error.
-func (g *gets) get(ctx context.Context, c *Client, q question, keys [][]byte) (*Values, error) {
-	shared, first := g.join(q.node, keys)
+func (g *gets) get(ctx context.Context, c *Client, q network.Question, keys [][]byte) (*Values, error) {
+	shared, first := g.join(q.Node, keys)
 	switch {
 	case shared == nil:
 		defer g.end(1)
@@ -58,7 +59,7 @@ func (g *gets) get(ctx context.Context, c *Client, q question, keys [][]byte) (*
 				return nil, err
 			}
 			return &Values{Position: all.Position, Time: all.Time, Values: cloneAll(all.Values[first : first+len(keys)])}, nil
-		} else if shared.timeout != nil && q.deadline != 0 {
+		} else if shared.timeout != nil && q.Deadline != 0 {
 			return nil, new(*shared.timeout)
 		}
 	case <-ctx.Done():
@@ -96,8 +97,8 @@ func (g *gets) dispatch(shared *sharedGet) {
 }
 
 // lead makes a shared call, once it is due.
-func (g *gets) lead(ctx context.Context, c *Client, q question, shared *sharedGet) {
-	q.deadline = c.elapsed() + c.options.Timeout // for the callers whose context has none
+func (g *gets) lead(ctx context.Context, c *Client, q network.Question, shared *sharedGet) {
+	q.Deadline = c.elapsed() + c.options.Timeout // for the callers whose context has none
 	select {
 	case <-shared.due:
 	case <-time.After(sharedGetWait):
@@ -106,7 +107,7 @@ func (g *gets) lead(ctx context.Context, c *Client, q question, shared *sharedGe
 		g.mu.Unlock()
 	}
 	reply, err := c.get(ctx, Read{}, q, shared.keys)
-	if shared.reply = reply; q.timeLeft(c) <= 0 && ctx.Err() == nil {
+	if shared.reply = reply; q.TimeLeft(&c.network) <= 0 && ctx.Err() == nil {
 		shared.timeout, _ = errors.AsType[*Error](err)
 	}
 	close(shared.done)
@@ -131,7 +132,7 @@ func cloneAll(items [][]byte) [][]byte {
 }
 
 // get makes a call of its own for some keys.
-func (c *Client) get(ctx context.Context, read Read, q question, keys [][]byte) (*Values, error) {
+func (c *Client) get(ctx context.Context, read Read, q network.Question, keys [][]byte) (*Values, error) {
 	reply, err := c.readRows(ctx, read, q, func(fresh protocol.Freshness) *rowsMatter {
 		return &rowsMatter{kind: protocol.KindGet, call: &protocol.Get{Freshness: fresh, Keys: keys}, minSize: fresh.MinSize, keys: len(keys)}
 	})

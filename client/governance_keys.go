@@ -108,7 +108,7 @@ func (c *Client) keys() keyChanger {
 
 // shareNodes gives a new profile this one's recovery order, seeds and list of nodes.
 func (c *Client) shareNodes(with *Profile) error {
-	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), inheritSeeds(c.profile.Dir, with.Dir), c.network.writeCache(with))
+	return errors.Join(inherit(c.profile.Dir, with.Dir, installed.File), inheritSeeds(c.profile.Dir, with.Dir), c.writeCache(with))
 }
 
 func (k keyChanger) addProfile(ctx context.Context, dir string) (change KeyChanged, err error) {

@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"sync"
+
+	"tidewater.example/tidewater/client/internal/network"
 )
 
 // A read loop verifies about 80,000 single receipts a second, and after an outage its entry node sends them
@@ -17,7 +19,7 @@ const (
 
 type reply struct {
 	flight *flight
-	answer answer
+	answer network.Answer
 }
 
 // helpers are goroutines that live while there are replies to verify.

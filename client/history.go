@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -32,7 +33,7 @@ func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey 
 func (c *Client) receiptFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
 		call.MinSize = min(c.minSize(), call.Position+1)
-		m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: c.errand.nodeFor(node), order: order}
+		m, q := receiptMatter{c.verifier, call.Position}, network.Question{Kind: protocol.KindReceipt, Body: protocol.JSON(call), Node: c.errand.nodeFor(node), Order: order}
 		first, err := hear(ctx, c, q, m)
 		if err == nil && checkKey && holdsNoKey(first.answer.Entry) {
 			return agreed(ctx, c, q, m, first)
@@ -81,8 +82,8 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 }
 
 func (c *Client) consistency(ctx context.Context, order *receipt.Trust, node string, call protocol.Consistency) (*protocol.ConsistencyReply, error) {
-	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true, order: order}
-	q.node = c.errand.nodeFor(q.node)
+	q := network.Question{Kind: protocol.KindConsistency, Body: protocol.JSON(call), Node: cmp.Or(node, c.options.Node), Fresh: true, Order: order}
+	q.Node = c.errand.nodeFor(q.Node)
 	m := proofMatter{c, call.MinSize}
 	first, err := hear(ctx, c, q, m)
 	if err != nil {
@@ -90,7 +91,7 @@ func (c *Client) consistency(ctx context.Context, order *receipt.Trust, node str
 	}
 	reply := first.answer
 	// A false proof fools nobody, but a node that always gave one would keep its caller from ever getting a true one.
-	if q.node == "" && call.NewSize != 0 && c.network.mayConfirm(first.from.node) {
+	if q.Node == "" && call.NewSize != 0 && c.network.MayConfirm(first.from.Node) {
 		ctx, cancel := context.WithTimeout(ctx, secondPatience)
 		defer cancel()
 		if both, err := agreed(ctx, c, q, m, first); err == nil {
@@ -165,7 +166,7 @@ type Span struct {
 	Certificate *entry.Certificate
 	Node        string // who answered
 
-	from  *link
+	from  *network.Link
 	tree  merkle.Prefix   // the mark of the largest that Node has shown with this page
 	late  map[uint64]bool // by position
 	after map[uint64][]State
@@ -219,18 +220,18 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 		page.call.Wait = max(query.Wait, time.Second)
 	}
 	q := page.question(c.errand.nodeFor(cmp.Or(query.Node, c.options.Node)))
-	q.wait, q.avoid, q.order = page.call.Wait, []string{avoid}, order
+	q.Wait, q.Avoid, q.Order = page.call.Wait, []string{avoid}, order
 	first, err := hear(ctx, c, q, &page)
 	span, err := first.answer, c.errand.failure(err)
 	if err == nil && query.Member != "" && span.Next > query.From {
-		span, err = page.confirm(ctx, q.node, first)
-	} else if err == nil && !query.NoKeys && !first.from.node.trusted {
+		span, err = page.confirm(ctx, q.Node, first)
+	} else if err == nil && !query.NoKeys && !first.from.Node.Trusted {
 		page.proveKeys(ctx, first)
 	}
 	if err != nil || order != c.Order() { // A page from before an order must not enter the session.
 		return nil, err
 	}
-	span.Node, span.from, span.tree = first.from.node.name, first.from, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
+	span.Node, span.from, span.tree = first.from.Node.Name, first.from, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
 	if query.pin != nil && span.Next > query.From {
 		if err := c.markPage(ctx, query, span); err != nil && ResultOf(err) != Refused && avoid == "" {
 			return c.span(ctx, order, query, span.Node) // That node may just have failed.

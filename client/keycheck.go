@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
@@ -73,13 +74,13 @@ func (m *pageMatter) proveKeys(ctx context.Context, page word[*Span]) {
 	}
 }
 
-func (m *pageMatter) confirmKey(ctx context.Context, from *link, e *Entry) uint32 {
-	if !m.client.network.mayConfirm(from.node) {
+func (m *pageMatter) confirmKey(ctx context.Context, from *network.Link, e *Entry) uint32 {
+	if !m.client.network.MayConfirm(from.Node) {
 		return UnknownKey
 	}
 	ctx, cancel := context.WithTimeout(ctx, secondPatience)
 	defer cancel()
-	q := question{kind: protocol.KindReceipt, body: protocol.JSON(protocol.Receipt{Position: e.Position, MinSize: e.Position + 1, Key: true})}
+	q := network.Question{Kind: protocol.KindReceipt, Body: protocol.JSON(protocol.Receipt{Position: e.Position, MinSize: e.Position + 1, Key: true})}
 	both, err := agreed(ctx, m.client, q, receiptMatter{m.client.verifier, e.Position}, word[*protocol.Inclusion]{from, &protocol.Inclusion{Key: e.Key}})
 	if err != nil {
 		return UnknownKey

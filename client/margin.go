@@ -120,7 +120,7 @@ func (c *Client) CanWrite(ctx context.Context) bool {
 	if err != nil || c.TryKey() != nil {
 		return false
 	}
-	if c.network.leader.Load() == nil {
+	if !c.network.ReachesLeader() {
 		return true
 	}
 	leader, err := c.NodeStatus(ctx, name)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
@@ -16,15 +17,15 @@ import (
 // opinion takes a round trip, and may not end the writes. So they are sent again meanwhile, and the first agreement counts.
 // One more node is then asked too, since the nearest may be the very one that has failed.
 func (f *flight) askSecondNode() (shared *protocol.WriteReply, sentAgain bool) {
-	c, seats := f.writer.client, newSeats()
-	seats[0].hold(f.link.node)
-	nearest := c.network.choose(&question{seat: seats[1]}, nil)
+	c, seats := f.writer.client, network.NewSeats()
+	seats[0].Hold(f.link.Node)
+	nearest := c.network.Nearest(seats[1])
 	if nearest == nil || f.Writes[0].Call.Owner.(*submission).signed != nil { // such a request may name any key
 		return f.askAgain(c.life), true
 	}
-	call, asked := f.review(), []*link{nearest}
-	if !nearest.node.distant.Load() {
-		brief, cancel := context.WithTimeout(c.life, stallGrace)
+	call, asked := f.review(), []*network.Link{nearest}
+	if !nearest.Node.Distant() {
+		brief, cancel := context.WithTimeout(c.life, network.StallGrace)
 		defer cancel()
 		if shared = f.askOpinion(brief, nearest, call); shared != nil {
 			return shared, false
@@ -32,7 +33,7 @@ func (f *flight) askSecondNode() (shared *protocol.WriteReply, sentAgain bool) {
 			return f.askAgain(c.life), true
 		}
 	}
-	if l := c.network.witnessBeside(nearest.node, seats[1]); l != nil {
+	if l := c.network.WitnessBeside(nearest.Node, seats[1]); l != nil {
 		asked = append(asked, l)
 	}
 	ctx, cancel := context.WithCancel(c.life)
@@ -53,16 +54,6 @@ func (f *flight) askSecondNode() (shared *protocol.WriteReply, sentAgain bool) {
 	return shared, true
 }
 
-// witnessBeside returns a link to another node than first that a seat admits, or nil. It prefers the leader, which is sure to have the state.
-func (w *network) witnessBeside(first *node, s *seat) *link {
-	if leader := w.leader.Load(); leader != nil && leader != first && s.admits(leader) {
-		return leader.pick()
-	} else if !first.distant.Load() { // the writes go again through that neighbour, which is then as quick
-		return nil
-	}
-	return w.choose(&question{seat: s}, []*node{first})
-}
-
 func (f *flight) review() *protocol.Review {
 	f.draft()
 	call := &protocol.Review{MinSize: f.writer.client.session.MinSize(), Request: f.request.Append(nil)}
@@ -73,7 +64,7 @@ func (f *flight) review() *protocol.Review {
 }
 
 // askOpinion has a node judge the writes by its own committed state. It returns what has been agreed if that ends them all, and otherwise nil.
-func (f *flight) askOpinion(ctx context.Context, l *link, call *protocol.Review) *protocol.WriteReply {
+func (f *flight) askOpinion(ctx context.Context, l *network.Link, call *protocol.Review) *protocol.WriteReply {
 	second, err := f.opinionOf(ctx, l, call)
 	if err != nil {
 		return nil
@@ -93,9 +84,9 @@ func isConflict(r protocol.Result) bool {
 	return r.Outcome == protocol.Refused && r.Rule == trade.RuleConflict
 }
 
-func (f *flight) opinionOf(ctx context.Context, l *link, call *protocol.Review) (w word[*protocol.WriteReply], err error) {
+func (f *flight) opinionOf(ctx context.Context, l *network.Link, call *protocol.Review) (w word[*protocol.WriteReply], err error) {
 	c := f.writer.client
-	_, body, err := c.attempt(ctx, &question{kind: protocol.KindReview, body: call, node: l.node.name}, l, nil)
+	body, err := l.AskOnce(ctx, protocol.KindReview, call)
 	if w.from = l; err == nil {
 		w.answer, err = refusalsMatter{c, f.Writes}.read(body)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -44,8 +45,8 @@ func (c *Client) pick(ctx context.Context, positions []uint64) map[uint64][]byte
 func (c *Client) pickUnder(ctx context.Context, order *receipt.Trust, positions []uint64) (proved []protocol.Picked, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout/4) // Receipts can do all that a pick does.
 	defer cancel()
-	q := question{kind: protocol.KindPick, body: &protocol.Pick{Positions: positions}, node: c.options.Node, order: order}
-	err = c.ask(ctx, q, func(_ *link, body []byte) (err error) {
+	q := network.Question{Kind: protocol.KindPick, Body: &protocol.Pick{Positions: positions}, Node: c.options.Node, Order: order}
+	err = c.ask(ctx, q, func(_ *network.Link, body []byte) (err error) {
 		proved, err = c.checkPicked(positions, body)
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
@@ -19,19 +20,19 @@ const inlineWrites = 16
 // checkers tends to give a goroutine the one that it used last, and so most likely for a neighbouring position.
 var checkers = sync.Pool{New: func() any { return new(merkle.Checker) }}
 
-func (f *flight) answered(a answer) {
+func (f *flight) Answered(a network.Answer) {
 	switch {
-	case a.err != nil:
-		f.conclude(nil, nil, a.err)
+	case a.Err != nil:
+		f.conclude(nil, nil, a.Err)
 	case len(f.Writes) > inlineWrites:
 		f.writer.client.background.Go(func() { f.receive(a) })
-	case a.crowded && f.writer.helpers.offer(reply{f, a}):
+	case a.Crowded && f.writer.helpers.offer(reply{f, a}):
 	default:
 		f.receive(a)
 	}
 }
 
-func (f *flight) receive(a answer) {
+func (f *flight) receive(a network.Answer) {
 	var room [1]protocol.Result
 	saved, reply, err := f.check(a, room[:0])
 	if errors.Is(err, receipt.ErrUnknownSet) {
@@ -41,25 +42,25 @@ func (f *flight) receive(a answer) {
 	f.conclude(saved, &reply, err)
 }
 
-func (f *flight) receiveWithLineage(a answer) {
+func (f *flight) receiveWithLineage(a network.Answer) {
 	var saved []Saved
 	var reply protocol.WriteReply
-	err := f.link.withLineage(f.writer.client.life, func() (err error) {
+	err := f.link.WithLineage(f.writer.client.life, func() (err error) {
 		saved, reply, err = f.check(a, nil)
 		return err
 	})
 	f.conclude(saved, &reply, err)
 }
 
-func (f *flight) check(a answer, room []protocol.Result) (saved []Saved, reply protocol.WriteReply, err error) {
-	if reply, err = protocol.ParseWriteReplyIn(room, a.body); err == nil {
-		saved, err = f.verify(&reply, a.certificate)
+func (f *flight) check(a network.Answer, room []protocol.Result) (saved []Saved, reply protocol.WriteReply, err error) {
+	if reply, err = protocol.ParseWriteReplyIn(room, a.Body); err == nil {
+		saved, err = f.verify(&reply, a.Certificate)
 	}
 	return saved, reply, err
 }
 
 func (f *flight) conclude(saved []Saved, reply *protocol.WriteReply, err error) {
-	if f.traceAnswer(f.link.node, reply, err); err != nil {
+	if f.traceAnswer(f.link.Node, reply, err); err != nil {
 		f.failed(err, false)
 	} else {
 		f.settle(reply, saved)
@@ -143,5 +144,5 @@ func (f *flight) verify(reply *protocol.WriteReply, certificate *verifier.Certif
 // made tells whether this flight's request has made the entries that begin with a header. A proof does not show that, and a
 // node could otherwise pass off the old receipt of a bill that is void by now as that of a new issue.
 func (f *flight) made(first *entry.Header) bool {
-	return f.link.node.trusted || first.Sealed && first.Seal.Expiry == f.request.Expiry
+	return f.link.Node.Trusted || first.Sealed && first.Seal.Expiry == f.request.Expiry
 }

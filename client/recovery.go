@@ -69,9 +69,9 @@ func (c *Client) tendProfile() {
 	var seen merkle.Prefix
 	defer close(c.tended)
 	defer func() { c.storeSeen(seen) }()
-	defer c.network.storeDirectory()
+	defer c.storeDirectory()
 	for c.sleep(orderPoll, nil) {
-		c.network.storeDirectory()
+		c.storeDirectory()
 		seen, seeds = c.storeSeen(seen), c.tendSeeds(seeds)
 		file, err := os.Stat(c.profile.path(installed.File))
 		if err != nil || last != nil && os.SameFile(last, file) {
@@ -94,11 +94,11 @@ func (c *Client) takeUp(trust *receipt.Trust) {
 	told, before := Recovery{Position: installed.Position(trust)}, installed.EraOf(c.Order())
 	c.writer.withdrawSealedBefore(trust)
 	c.verifier.Restart(trust)
-	c.network.relist(new(governance.Directory), told.Position)
+	c.network.Relist(new(governance.Directory), told.Position)
 	c.sleep(tick, nil)
 	size := c.session.Restart(c.profile.sessionPath(era(trust)), told.Position)
 	c.order.Store(trust)
-	c.network.relist(installed.Directory(trust, c.genesis), told.Position)
+	c.network.Relist(installed.Directory(trust, c.genesis), told.Position)
 	if c.options.Recovered != nil {
 		seen, _ := c.seen(c.life, before.Name()) // with less of it, the session is in doubt at worst
 		standing, _ := installed.EraOf(trust).Judge(installed.Place{Era: before, Size: size, Seen: seen})
@@ -131,14 +131,6 @@ func (c *Client) pastBase(size uint64) uint64 {
 		return max(size, o.Base.Size+1)
 	}
 	return size
-}
-
-// relist is list for a directory that no root entry proves, and that may be of an earlier position than the last.
-func (w *network) relist(directory *governance.Directory, position uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.proof, w.certifiedClock = nil, 0
-	w.list(directory, position)
 }
 
 // era names the stretch of history since a trust's newest recovery order. It is empty before the first.

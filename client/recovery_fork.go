@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
 )
@@ -31,7 +32,7 @@ func (c *Client) seekFork(trust *receipt.Trust) {
 		defer c.background.Done()
 		defer release()
 		for c.Order() == trust {
-			if err := seeker.tellOfFork(c.life, trust); err == nil || ResultOf(err) == Refused || !c.sleep(longestPause, nil) {
+			if err := seeker.tellOfFork(c.life, trust); err == nil || ResultOf(err) == Refused || !c.sleep(network.LongestPause, nil) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -112,13 +113,13 @@ func (f *flight) askAgain(ctx context.Context) *protocol.WriteReply {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true, flight: f}
+	q := network.Question{Kind: protocol.KindWrite, Body: &f.request, Fresh: true, Tracer: (*secondCopy)(f)}
 	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, f.refuserSays())
 	if err != nil {
 		return nil
 	}
 	if slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Outcome != protocol.Unknown }) {
-		c.network.avoid(f.link.node)
+		c.network.Avoid(f.link.Node)
 	}
 	return shared
 }
@@ -153,9 +154,9 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 			second.refusals = append(second.refusals, d)
 		}
 	}
-	refuser, network := f.link.node, &f.writer.client.network
+	refuser, nodes := f.link.Node, &f.writer.client.network
 	var shared *protocol.WriteReply
-	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
+	isAlone := func() bool { return !nodes.MayConfirm(refuser) && nodes.ReachesOnly(refuser) }
 	alone := isAlone()
 	var sentAgain bool
 	if !alone {
@@ -171,15 +172,15 @@ func (f *flight) confirm(unchecked *outbox.Flight, order *receipt.Trust) {
 		}
 		switch {
 		case f.writer.client.Order() != order:
-			fate.Step, found.cause = outbox.Again, errorf(NotNow, RuleUnconfirmed, "the ledger has been recovered since node %s refused the write", refuser.name)
+			fate.Step, found.cause = outbox.Again, errorf(NotNow, RuleUnconfirmed, "the ledger has been recovered since node %s refused the write", refuser.Name)
 		case found.cause != nil && found.cause.Result == Refused:
 			fate.Step, found.judged, found.seen = outbox.Final, true, found.cause.Position+1
 		case found.cause != nil: // a wrong call, or a lost entry that may be this write
 			fate = outbox.Fate{Step: outbox.Denied, Harmless: true}
 		case alone: // a node that is out of reach now may have passed the second copy on
-			fate, found.cause = outbox.Fate{Step: outbox.Denied, Harmless: !sentAgain}, unconfirmed(refuser, "has refused the write ("+d.result.Reason+")")
+			fate, found.cause = outbox.Fate{Step: outbox.Denied, Harmless: !sentAgain}, errorOf(refuser.Unconfirmed("has refused the write ("+d.result.Reason+")"))
 		default: // a copy that went to another node may have been saved
-			fate.Step, found.cause, r.setback = outbox.Again, unconfirmed(refuser, "has refused the write"), outbox.Pause
+			fate.Step, found.cause, r.setback = outbox.Again, errorOf(refuser.Unconfirmed("has refused the write")), outbox.Pause
 		}
 		r.fates, r.findings = append(r.fates, fate), append(r.findings, found)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/session"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
@@ -28,13 +29,13 @@ type rowsMatter struct {
 }
 
 // readRows answers the call for rows that matter makes, and moves the session to the answer.
-func (c *Client) readRows(ctx context.Context, read Read, q question, matter func(protocol.Freshness) *rowsMatter) (rowsReply, error) {
+func (c *Client) readRows(ctx context.Context, read Read, q network.Question, matter func(protocol.Freshness) *rowsMatter) (rowsReply, error) {
 	reply, err := inOneEra(c, func(order *receipt.Trust) (rowsReply, error) {
 		fresh, err := c.freshness(ctx, read)
 		if err != nil {
 			return rowsReply{}, err
 		}
-		q.order = order
+		q.Order = order
 		return c.askForRows(ctx, read, q, matter(fresh))
 	})
 	if err != nil {
@@ -50,23 +51,23 @@ func (c *Client) readRows(ctx context.Context, read Read, q question, matter fun
 }
 
 // rowsQuestion returns whom to ask for rows, and until when.
-func (c *Client) rowsQuestion(ctx context.Context, read Read) question {
-	q := question{node: c.errand.nodeFor(cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
-	q.begin(ctx, c)
+func (c *Client) rowsQuestion(ctx context.Context, read Read) network.Question {
+	q := network.Question{Node: c.errand.nodeFor(cmp.Or(read.Node, c.options.Node)), Fresh: !read.Stale}
+	q.Begin(ctx, &c.network)
 	return q
 }
 
-func (c *Client) askForRows(ctx context.Context, read Read, q question, m *rowsMatter) (reply rowsReply, err error) {
-	q.kind, q.body = m.kind, m.call
+func (c *Client) askForRows(ctx context.Context, read Read, q network.Question, m *rowsMatter) (reply rowsReply, err error) {
+	q.Kind, q.Body = m.kind, m.call
 	switch {
 	case read.Stale && !read.checked:
-		err = c.ask(ctx, q, func(from *link, body []byte) (err error) {
+		err = c.ask(ctx, q, func(from *network.Link, body []byte) (err error) {
 			if reply, err = m.read(body); err != nil {
 				return err
 			}
-			return from.proveSize(ctx, reply.Size)
+			return c.proveSize(ctx, from, reply.Size)
 		})
-	case c.network.goesToTrusted(&q):
+	case c.network.GoesToTrusted(&q):
 		first, failure := hear(ctx, c, q, m)
 		if err = c.errand.failure(failure); err == nil {
 			reply, err = agreed(ctx, c, q, m, first)
@@ -106,8 +107,8 @@ func (m *rowsMatter) agree(ctx context.Context, behind, ahead word[rowsReply]) (
 	if size := ahead.answer.Size; behind.answer.Size < size {
 		var err error
 		at := &protocol.At{Size: size, Kind: m.kind, Call: m.call.Append(nil)}
-		if body, err = behind.from.ask(ctx, protocol.KindAt, at, false); err != nil {
-			return rowsReply{}, fmt.Errorf("node %s cannot answer as of position %d: %w", behind.from.node.name, size-1, err)
+		if body, err = behind.from.Ask(ctx, protocol.KindAt, at); err != nil {
+			return rowsReply{}, fmt.Errorf("node %s cannot answer as of position %d: %w", behind.from.Node.Name, size-1, err)
 		}
 	}
 	if !bytes.Equal(body, ahead.answer.body) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/sig"
@@ -78,11 +79,7 @@ func (c *Client) reportSigning(key uint32, err error) {
 	}
 }
 
-func errCannotSign(cause error) *Error {
-	e := errorf(NotNow, RuleCannotSign, "%v", cause)
-	e.objection = cause
-	return e
-}
+func errCannotSign(cause error) *Error { return errorOf(network.CannotSign(cause)) }
 
 // sign makes the flight's request.
 func (f *flight) sign() (err error) {
@@ -112,7 +109,7 @@ func (f *flight) draft() sig.Signer {
 	}
 	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Extras: f.Extras, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
 	if f.Extras.Serial.Number > 0 { // the ledger takes extras
-		f.request.Clock, f.request.Resets = f.link.node.clockToSign(), c.resetsToSign(f.Extras.Serial)
+		f.request.Clock, f.request.Resets = f.link.Node.ClockToSign(), c.resetsToSign(f.Extras.Serial)
 	}
 	for _, w := range f.Writes {
 		f.request.Bodies = append(f.request.Bodies, w.Body)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -14,24 +15,23 @@ const sizePatience = time.Second
 // proveSize checks the size of a stale read, which no second node has vouched for. A size past the ledger's end would
 // enter the session, and then no honest node could answer it. Any certificate that is no shorter will do, so the node is
 // asked for its own only if the client has none, and reads that come together share that call.
-func (l *link) proveSize(ctx context.Context, size uint64) error {
-	c := l.node.client
+func (c *Client) proveSize(ctx context.Context, l *network.Link, size uint64) error {
 	proved := func() bool { return size <= max(c.session.Seen(), c.verifier.Largest()) }
-	if l.node.trusted || proved() {
+	if l.Node.Trusted || proved() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, sizePatience+2*l.roundTrip)
+	ctx, cancel := context.WithTimeout(ctx, sizePatience+2*l.RoundTrip)
 	defer cancel()
 	select {
-	case l.proving <- struct{}{}:
-		defer func() { <-l.proving }()
+	case l.Proving <- struct{}{}:
+		defer func() { <-l.Proving }()
 	case <-ctx.Done():
-		return fmt.Errorf("%w: it has shown no certificate for size %d", errLinkLost, size)
+		return fmt.Errorf("%w: it has shown no certificate for size %d", network.ErrLinkLost, size)
 	}
 	if proved() {
 		return nil
 	}
-	body, err := l.ask(ctx, protocol.KindConsistency, protocol.JSON(protocol.Consistency{MinSize: size}), false)
+	body, err := l.Ask(ctx, protocol.KindConsistency, protocol.JSON(protocol.Consistency{MinSize: size}))
 	if err == nil {
 		_, err = c.verifier.CheckConsistency(body)
 	}
@@ -39,7 +39,7 @@ func (l *link) proveSize(ctx context.Context, size uint64) error {
 		err = fmt.Errorf("it is from size %d, for which the node has no certificate", size)
 	}
 	if err != nil {
-		l.node.shun()
+		l.Node.Shun()
 	}
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"tidewater.example/tidewater/client/internal/network"
 )
 
 // Spans is Feed a span at a time, for a reader that stores its place after each. Span.Next moves on
@@ -25,7 +27,7 @@ func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error]
 			}
 			switch {
 			case err != nil:
-				if ResultOf(err) == Refused || isLost(err) || hasRule(err, RuleUnstored) || ctx.Err() != nil || !c.sleep(longestPause, ctx.Done()) {
+				if ResultOf(err) == Refused || isLost(err) || hasRule(err, RuleUnstored) || ctx.Err() != nil || !c.sleep(network.LongestPause, ctx.Done()) {
 					yield(nil, err)
 					return
 				}

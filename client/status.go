@@ -79,13 +79,13 @@ func (c *Client) Status(ctx context.Context) (*Status, error) { return c.status(
 // meanwhile. Any member can move its node as often as it likes, so a new address counts only the first time.
 func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 	for surveys := 1; ; surveys++ {
-		asked := c.network.listed().Nodes
-		status, refusal := c.survey(ctx, asked, patient, c.account)
+		asked := c.network.Listed().Nodes
+		status, refusal := c.survey(ctx, asked, patient, c.accountsBy(nil))
 		if refusal != nil {
 			return nil, refusal
 		}
 		c.askByDetours(ctx, status, asked, patient)
-		current := slices.EqualFunc(asked, c.network.listed().Nodes, func(old, peer governance.Peer) bool {
+		current := slices.EqualFunc(asked, c.network.Listed().Nodes, func(old, peer governance.Peer) bool {
 			return old.Role == peer.Role && (old.Address == peer.Address || surveys > 1)
 		})
 		if current || surveys == maxSurveys || ctx.Err() != nil {
@@ -120,7 +120,7 @@ func (c *Client) askByDetours(ctx context.Context, s *Status, peers []governance
 	if len(unreached) == 0 || c.options.NoDetours {
 		return
 	}
-	if more, refusal := c.survey(ctx, unreached, patient, c.accountsBy(guide)); refusal == nil {
+	if more, refusal := c.survey(ctx, unreached, patient, c.accountsBy(&guide)); refusal == nil {
 		for _, node := range more.Nodes {
 			if node.Up {
 				s.Nodes[at(node.Name)] = node
@@ -132,7 +132,7 @@ func (c *Client) askByDetours(ctx context.Context, s *Status, peers []governance
 
 // NodeStatus asks one node.
 func (c *Client) NodeStatus(ctx context.Context, name string) (*NodeStatus, error) {
-	peer, ok := c.network.listed().Node(name)
+	peer, ok := c.network.Listed().Node(name)
 	if !ok {
 		directory, err := c.Directory(ctx)
 		if err != nil {
@@ -142,7 +142,7 @@ func (c *Client) NodeStatus(ctx context.Context, name string) (*NodeStatus, erro
 			return nil, errorf(NotNow, RuleNoNode, "the directory lists no node %.40q", name)
 		}
 	}
-	status, err := c.survey(ctx, []governance.Peer{peer}, false, c.account)
+	status, err := c.survey(ctx, []governance.Peer{peer}, false, c.accountsBy(nil))
 	if err != nil {
 		return nil, err
 	}
@@ -233,20 +233,6 @@ func (s *Status) missesAll(awaited map[string]governance.Role) bool {
 
 // AwaitLeader returns the leader's name once the client has all of its connections to the node that takes its writes.
 func (c *Client) AwaitLeader(ctx context.Context) (string, error) {
-	for {
-		changed := *c.network.changed.Load()
-		if n := c.network.entry.Load(); n != nil && n.pick() != nil && len(n.openLinks()) >= c.options.Connections {
-			if name := c.network.leaderThrough(n); name != "" {
-				return name, nil
-			}
-		}
-		select {
-		case <-changed:
-		case <-time.After(tick):
-		case <-c.life.Done():
-			return "", errClosed()
-		case <-ctx.Done():
-			return "", gaveUp(ctx, c.network.obstacle(""))
-		}
-	}
+	name, failure := c.network.AwaitLeader(ctx)
+	return name, failed(failure)
 }

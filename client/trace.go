@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/attempts"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -16,15 +17,15 @@ func (f *flight) logs(yield func(int, *attempts.Log) bool) {
 	}
 }
 
-func (f *flight) traceSent(to *node) {
+func (f *flight) traceSent(to *network.Node) {
 	for _, log := range f.logs {
-		log.Begin(f, to.name)
+		log.Begin(f, to.Name)
 	}
 }
 
 func (f *flight) traceRecall() {
 	for _, log := range f.logs {
-		log.End(f, f.link.node.name, "recalled")
+		log.End(f, f.link.Node.Name, "recalled")
 	}
 }
 
@@ -33,30 +34,24 @@ var outcomeNames = [...]string{
 }
 
 // traceAnswer takes a reply that has a result for each write, or else an error.
-func (f *flight) traceAnswer(from *node, reply *protocol.WriteReply, err error) {
+func (f *flight) traceAnswer(from *network.Node, reply *protocol.WriteReply, err error) {
 	for i, log := range f.logs {
 		if err != nil {
-			log.End(f, from.name, err.Error())
+			log.End(f, from.Name, err.Error())
 		} else if r := &reply.Results[i]; r.Rule == "" {
-			log.End(f, from.name, outcomeNames[r.Outcome])
+			log.End(f, from.Name, outcomeNames[r.Outcome])
 		} else {
-			log.End(f, from.name, outcomeNames[r.Outcome]+" ("+r.Rule+")")
+			log.End(f, from.Name, outcomeNames[r.Outcome]+" ("+r.Rule+")")
 		}
 	}
 }
 
-// send puts a question to a node.
-func (q *question) send(l *link, w waiter) (number uint64, err error) {
-	if number, err = l.send(q.kind, q.body, openCall{waiter: w, patient: q.wait > 0}); err == nil && q.flight != nil {
-		q.flight.traceSent(l.node)
-	}
-	return number, err
-}
+// secondCopy traces a flight of refused writes that is put to other nodes as a question.
+type secondCopy flight
 
-func (q *question) traceAnswer(from *link, a answer) {
-	if q.flight == nil {
-		return
-	}
-	reply, err := refusalsMatter{writes: q.flight.Writes}.read(a.body)
-	q.flight.traceAnswer(from.node, reply, cmp.Or(a.err, err))
+func (s *secondCopy) Sent(to *network.Node) { (*flight)(s).traceSent(to) }
+
+func (s *secondCopy) Heard(from *network.Node, a network.Answer) {
+	reply, err := refusalsMatter{writes: s.Writes}.read(a.Body)
+	(*flight)(s).traceAnswer(from, reply, cmp.Or(a.Err, err))
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/client/internal/network"
 )
 
 // A call stays open after its writes have been recalled or given up, since its answer may still be the first. A node
@@ -12,43 +14,18 @@ import (
 // sweepTime is how often a link's old calls are looked at.
 const sweepTime = time.Second
 
-// forgetFinished drops the calls whose writes all have a result.
-func (c *Client) forgetFinished() {
-	var links []*link
-	c.network.mu.Lock()
-	for _, n := range c.network.nodes {
-		links = append(links, n.openLinks()...)
-	}
-	c.network.mu.Unlock()
-	for _, l := range links {
-		old := l.oldFlights()
-		c.writer.mu.Lock()
-		maps.DeleteFunc(old, func(_ uint64, flights []*flight) bool {
-			return slices.ContainsFunc(flights, func(f *flight) bool { return !f.Landed() || !f.Dead() })
-		})
-		c.writer.mu.Unlock()
-		for number := range old {
-			l.forget(number)
-		}
-	}
-}
-
-// oldFlights returns the flights of each call that was open at the last sweep already.
-func (l *link) oldFlights() map[uint64][]*flight {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old := map[uint64][]*flight{}
-	for number, call := range l.calls {
-		if number > l.swept {
-			continue
-		}
-		switch waiter := call.waiter.(type) {
+// keepFinished leaves only the calls whose writes all have a result, for the network to forget.
+func (w *writer) keepFinished(old map[uint64]network.Waiter) {
+	isOpen := func(f *flight) bool { return !f.Landed() || !f.Dead() }
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(old, func(_ uint64, waiter network.Waiter) bool {
+		switch call := waiter.(type) {
 		case *flight:
-			old[number] = []*flight{waiter}
+			return isOpen(call)
 		case clearance:
-			old[number] = waiter
+			return slices.ContainsFunc(call, isOpen)
 		}
-	}
-	l.swept = l.lastCall
-	return old
+		return true
+	})
 }

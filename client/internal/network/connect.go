@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -40,14 +40,14 @@ type handshake struct {
 	conn  *tls.Conn
 	key   sig.PublicKey
 	trip  time.Duration // an upper bound on the round trip
-	guide *node         // nil unless it has come by a detour
+	guide *Node         // nil unless it has come by a detour
 }
 
 func (h handshake) close() { _ = h.conn.NetConn().Close() }
 
 // connect returns the first handshake with the node to end. One that hangs gets company while wanted says so, or always if that is nil.
-func (n *node) connect(ctx context.Context, protocol string, wanted func() bool) (handshake, error) {
-	c := n.client
+func (n *Node) connect(ctx context.Context, protocol string, wanted func() bool) (handshake, error) {
+	w := n.network
 	var connected sync.Map
 	takenIn := func() (count int) {
 		for raw := range connected.Range {
@@ -60,24 +60,24 @@ func (n *node) connect(ctx context.Context, protocol string, wanted func() bool)
 	retaking := false
 	defer func() {
 		if retaking {
-			c.network.retake.underway.Store(false)
+			w.retake.underway.Store(false)
 		}
 	}()
 	helps := func() bool {
 		taken := takenIn()
-		retaking = retaking || taken == 1 && c.network.retake.begin(c.elapsed())
+		retaking = retaking || taken == 1 && w.retake.begin(w.elapsed())
 		return taken == 0 || taken == 1 && retaking
 	}
 	return hedge.Race[handshake]{
 		Attempt: func(ctx context.Context, _ int) (h handshake, err error) {
-			began := c.elapsed()
-			raw, err := c.options.Dial(ctx, n.name, n.address)
+			began := w.elapsed()
+			raw, err := w.config.Dial(ctx, n.Name, n.address)
 			if err != nil {
 				return h, err
 			}
 			connected.Store(&raw, nil)
-			h, signing, err := c.secure(ctx, raw, protocol)
-			h.trip = (c.elapsed() - began - signing) / 2 // TCP and TLS take one each
+			h, signing, err := w.secure(ctx, raw, protocol)
+			h.trip = (w.elapsed() - began - signing) / 2 // TCP and TLS take one each
 			return h, err
 		},
 		Pause:   n.hedgePause(),
@@ -87,9 +87,9 @@ func (n *node) connect(ctx context.Context, protocol string, wanted func() bool)
 }
 
 // hedgePause is a round trip more than a handshake with the node should take.
-func (n *node) hedgePause() time.Duration {
-	n.client.network.mu.Lock()
-	defer n.client.network.mu.Unlock()
+func (n *Node) hedgePause() time.Duration {
+	n.network.mu.Lock()
+	defer n.network.mu.Unlock()
 	if n.roundTrip == 0 {
 		return hedgeAfter
 	}

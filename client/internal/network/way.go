@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"time"
@@ -20,13 +20,13 @@ const (
 	tripsToDial = 2
 )
 
-// way is guarded by network.mu.
+// way is guarded by Network.mu.
 type way struct {
 	uploadedAt time.Duration
 	queued     time.Duration // for how long a queue has excused the node
 	timedAt    time.Duration // when that last called for a ping
 
-	scout     *link         // takes only pings, while the other links are busy with an upload
+	scout     *Link         // takes only pings, while the other links are busy with an upload
 	dialledAt time.Duration // of the scout, until it is open or has failed
 	restUntil time.Duration // no other is dialled before this
 
@@ -35,14 +35,14 @@ type way struct {
 
 // timing is what the pings on one link have shown.
 type timing struct {
-	link       *link
+	link       *Link
 	unanswered []time.Duration // when each was sent
 	took       time.Duration   // the last that was answered
 	beyond     time.Duration   // the node's round trip to its leader, by that answer
 }
 
 // checkWay runs once a tick, and reports whether it has left n. It needs w.mu.
-func (w *network) checkWay(n *node, now time.Duration, uploading bool) (left bool) {
+func (w *Network) checkWay(n *Node, now time.Duration, uploading bool) (left bool) {
 	way := &n.way
 	if uploading {
 		way.uploadedAt = now
@@ -72,7 +72,7 @@ func (w *network) checkWay(n *node, now time.Duration, uploading bool) (left boo
 
 // outruns tells whether some node has just confirmed a read in good time, and clearly sooner than n's bare way takes. It asks
 // only those that could, since on a full path each probe takes room from the writes. It needs w.mu.
-func (w *network) outruns(n *node, bare, now time.Duration) bool {
+func (w *Network) outruns(n *Node, bare, now time.Duration) bool {
 	beats := func(took time.Duration) bool { return bare > stallAfter+took*3/2 }
 	for _, other := range w.nodes {
 		switch {
@@ -100,8 +100,8 @@ func (way *way) bare(now time.Duration) time.Duration {
 	}
 }
 
-// pingBare needs network.mu.
-func (n *node) pingBare(now time.Duration, uploads bool) {
+// pingBare needs Network.mu.
+func (n *Node) pingBare(now time.Duration, uploads bool) {
 	way, l := &n.way, n.way.scout
 	if l == nil && uploads {
 		way.timing = nil
@@ -120,29 +120,29 @@ func (n *node) pingBare(now time.Duration, uploads bool) {
 	}
 }
 
-func (t *timing) answered(a answer) {
-	c := t.link.node.client
-	pulse, err := protocol.ParsePulse(a.body)
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	if a.err == nil && err == nil {
-		t.took, t.beyond = c.elapsed()-t.unanswered[0], pulse.Trip
+func (t *timing) Answered(a Answer) {
+	w := t.link.Node.network
+	pulse, err := protocol.ParsePulse(a.Body)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if a.Err == nil && err == nil {
+		t.took, t.beyond = w.elapsed()-t.unanswered[0], pulse.Trip
 	}
 	t.unanswered = t.unanswered[1:]
 }
 
-// openScout needs network.mu.
-func (n *node) openScout(now time.Duration) {
-	way, w := &n.way, &n.client.network
+// openScout needs Network.mu.
+func (n *Node) openScout(now time.Duration) {
+	way, w := &n.way, n.network
 	if way.dialledAt != 0 || now < way.restUntil || w.stopped || n.detoured() { // a detour's handshakes say little of its delay
 		return
 	}
 	way.dialledAt = now
-	n.client.background.Go(func() {
+	n.network.config.Background.Go(func() {
 		l, err := n.open(n.life, nil, func() bool { return true })
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		end := n.client.elapsed()
+		end := n.network.elapsed()
 		if way.scout, way.dialledAt, way.restUntil = l, 0, end+longestRedial; err == nil {
 			way.timing, way.timedAt = &timing{link: l, took: (end - now) / tripsToDial}, end-pingEvery
 		}

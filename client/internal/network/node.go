@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -26,28 +26,28 @@ const (
 	eagerRedial      = 250 * time.Millisecond // with no leader in reach
 	longestRoundTrip = 250 * time.Millisecond // a slower handshake tells of a stall, not of distance
 	strikeLifetime   = 10 * time.Second
-	// distrustFor is how long a node whose answer did not verify is passed over.
-	distrustFor = 500 * time.Millisecond
+	// DistrustFor is how long a node whose answer did not verify is passed over.
+	DistrustFor = 500 * time.Millisecond
 )
 
 // endpoint is where a node is, and how to know it. A seed has only an address.
 type endpoint struct {
-	name, owner, address string
+	Name, Owner, address string
 	key                  sig.PublicKey
 }
 
-// node is the client's standing contact with one node. It keeps a Watch open there, so the client
+// Node is the client's standing contact with one node. It keeps a Watch open there, so the client
 // learns of a new leader when the node does, and is already connected to whichever node next takes its writes.
-type node struct {
+type Node struct {
 	endpoint
-	trusted bool // the profile takes its word alone
-	client  *Client
+	Trusted bool // the profile takes its word alone
+	network *Network
 	life    context.Context
 	end     context.CancelFunc
 	wake    wake.Signal // cuts short the wait to dial again
 
-	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
-	guide   atomic.Pointer[node]    // nil unless it is reached by a detour
+	links   atomic.Pointer[[]*Link] // those that are open; replaced under Network.mu
+	guide   atomic.Pointer[Node]    // nil unless it is reached by a detour
 	distant atomic.Bool
 	spread  spread
 	filling atomic.Bool
@@ -57,7 +57,7 @@ type node struct {
 	prompt  atomic.Bool  // and in good time
 	slowest atomic.Int64 // the longest that one of those took
 	answers atomic.Int64 // to writes, since its last race
-	owed    atomic.Int64 // flights that it has yet to answer
+	owed    atomic.Int64 // requests that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 	ceiling atomic.Int64 // the most of that by which a request is dated; see boundClock
 	settled atomic.Int64 // see protocol.Pulse.Settled
@@ -71,7 +71,7 @@ type node struct {
 	shunnedUntil atomic.Int64 // see outrun
 	receivedAt   atomic.Int64 // see receiving
 
-	// Guarded by network.mu.
+	// Guarded by Network.mu.
 	up           bool // it has answered a Watch on a link that is still open
 	outlook      protocol.Outlook
 	roundTrip    time.Duration
@@ -93,10 +93,10 @@ type node struct {
 	fitness
 }
 
-func (n *node) run() {
+func (n *Node) run() {
 	pause := firstRedial
 	for n.life.Err() == nil {
-		began := n.client.elapsed()
+		began := n.network.elapsed()
 		l, err := n.firstLink()
 		if err == nil {
 			n.guide.Store(l.guide)
@@ -104,26 +104,26 @@ func (n *node) run() {
 			err = n.watch(l)
 			l.close(err)
 		}
-		n.client.network.setDown(n, began, err)
+		n.network.setDown(n, began, err)
 		n.guide.Store(nil)
-		switch led := !n.client.network.wanted(n); {
-		case led && n.name == "":
+		switch led := !n.network.wanted(n); {
+		case led && n.Name == "":
 			pause = 30 * longestRedial
-		case n.client.elapsed()-began > eagerRedial:
+		case n.network.elapsed()-began > eagerRedial:
 			pause = firstRedial
 		case !led:
 			pause = min(pause, eagerRedial)
 		}
-		n.client.sleep(pause/2+rand.N(pause/2), n.wake)
+		n.network.Sleep(pause/2+rand.N(pause/2), n.wake)
 		pause = min(2*pause, longestRedial)
 	}
 }
 
 // firstLink returns the link on which the node is to be watched: the spare, or else a new one.
-func (n *node) firstLink() (*link, error) {
+func (n *Node) firstLink() (*Link, error) {
 	ctx, cancel := context.WithCancel(n.life)
 	defer cancel()
-	n.client.network.mu.Lock()
+	n.network.mu.Lock()
 	if s := n.spare; s != nil && s.guided && s.link == nil { // it may be hanging on a guide that has gone
 		n.dropSpare()
 	}
@@ -133,7 +133,7 @@ func (n *node) firstLink() (*link, error) {
 	} else {
 		n.spare = nil
 	}
-	n.client.network.mu.Unlock()
+	n.network.mu.Unlock()
 	if s == nil {
 		return n.openAgain(ctx)
 	}
@@ -143,13 +143,13 @@ func (n *node) firstLink() (*link, error) {
 }
 
 // openAgain is open for the standing contact, whose dials get company only while writes may be waiting for them.
-func (n *node) openAgain(ctx context.Context) (*link, error) {
-	return n.open(ctx, n.guide.Load(), func() bool { return n.client.network.wanted(n) })
+func (n *Node) openAgain(ctx context.Context) (*Link, error) {
+	return n.open(ctx, n.guide.Load(), func() bool { return n.network.wanted(n) })
 }
 
 // open returns a new link, which takes no calls until it is enlisted. Whoever answers under another key may be the
 // node's successor, so it is asked for the directory, which proves itself, and for nothing else.
-func (n *node) open(ctx context.Context, guide *node, wanted func() bool) (_ *link, err error) {
+func (n *Node) open(ctx context.Context, guide *Node, wanted func() bool) (_ *Link, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	var h handshake
@@ -164,19 +164,19 @@ func (n *node) open(ctx context.Context, guide *node, wanted func() bool) (_ *li
 	return n.linkOver(ctx, h)
 }
 
-func (n *node) linkOver(ctx context.Context, h handshake) (*link, error) {
-	c := n.client
-	l := &link{node: n, guide: h.guide, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), proving: make(chan struct{}, 1)}
+func (n *Node) linkOver(ctx context.Context, h handshake) (*Link, error) {
+	w := n.network
+	l := &Link{Node: n, guide: h.guide, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), Proving: make(chan struct{}, 1)}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
 	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
-	l.roundTrip = min(h.trip, longestRoundTrip)
+	l.RoundTrip = min(h.trip, longestRoundTrip)
 	release := context.AfterFunc(n.life, func() { l.close(errors.New("the client has left this node")) })
-	c.background.Go(func() {
+	w.config.Background.Go(func() {
 		l.read()
 		release()
 	})
 	if h.key != n.key {
-		err := errors.Join(errOtherKey(n), c.network.refresh(ctx, l))
+		err := errors.Join(errOtherKey(n), w.refresh(ctx, l))
 		l.close(err)
 		return nil, err
 	}
@@ -184,12 +184,12 @@ func (n *node) linkOver(ctx context.Context, h handshake) (*link, error) {
 	return l, nil
 }
 
-func errOtherKey(n *node) error {
+func errOtherKey(n *Node) error {
 	return fmt.Errorf("%s answers under a key that is not this node's", n.address)
 }
 
-func (n *node) enlist(l *link) {
-	n.change(func(links []*link) []*link {
+func (n *Node) enlist(l *Link) {
+	n.change(func(links []*Link) []*Link {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.lost != nil {
@@ -200,13 +200,13 @@ func (n *node) enlist(l *link) {
 }
 
 // watch follows the node's outlook until the link fails.
-func (n *node) watch(l *link) error {
+func (n *Node) watch(l *Link) error {
 	var call protocol.Watch
 	var checked merkle.Hash
-	greeted := n.client.elapsed()
+	greeted := n.network.elapsed()
 	n.checkRelease(l)
-	for roundTrip := l.roundTrip; ; {
-		asked := n.client.elapsed()
+	for roundTrip := l.RoundTrip; ; {
+		asked := n.network.elapsed()
 		if asked-greeted > greetEvery {
 			greeted = asked
 			l.greet()
@@ -228,49 +228,37 @@ func (n *node) watch(l *link) error {
 			n.setTime(pulse.Time)
 		}
 		// A Watch that ran its full time measures the distance. Queues only ever add to that.
-		if extra := n.client.elapsed() - asked - call.Wait; extra > 0 && (call.Wait == 0 || pulse.Outlook == call.Known) {
+		if extra := n.network.elapsed() - asked - call.Wait; extra > 0 && (call.Wait == 0 || pulse.Outlook == call.Known) {
 			roundTrip = min(roundTrip, extra)
 		}
-		n.client.network.setUp(n, pulse.Outlook, roundTrip)
-		if pulse.Directory != checked && n.client.network.follow(n.life, l, pulse.Directory) {
+		n.network.setUp(n, pulse.Outlook, roundTrip)
+		if pulse.Directory != checked && n.network.follow(n.life, l, pulse.Directory) {
 			checked = pulse.Directory
 		}
 		call = protocol.Watch{Known: pulse.Outlook, Wait: watchWait}
 	}
 }
 
-func (n *node) noteServed() {
+func (n *Node) noteServed() {
 	if !n.served.Load() { // spares the cache line
 		n.served.Store(true)
 	}
 }
 
-func (n *node) noteWrote(wait, path time.Duration) {
-	if n.answers.Add(1); int64(wait) > n.slowest.Load() {
-		n.slowest.Store(int64(wait))
-	}
-	if n.noteServed(); !n.wrote.Load() {
-		n.wrote.Store(true)
-	}
-	if wait < stallAfter+path && !n.prompt.Load() {
-		n.prompt.Store(true)
-	}
-}
-
-func (n *node) setTime(t entry.Time) { n.clock.Store(int64(t) - n.client.elapsed().Milliseconds()) }
+func (n *Node) setTime(t entry.Time) { n.clock.Store(int64(t) - n.network.elapsed().Milliseconds()) }
 
 // time returns the present ledger time, by this node's last word on it.
-func (n *node) time() entry.Time { return entry.Time(n.clock.Load()).Add(n.client.elapsed()) }
+func (n *Node) time() entry.Time { return entry.Time(n.clock.Load()).Add(n.network.elapsed()) }
 
-func (n *node) openLinks() []*link {
+func (n *Node) openLinks() []*Link {
 	if links := n.links.Load(); links != nil {
 		return *links
 	}
 	return nil
 }
 
-func (n *node) change(edit func([]*link) []*link) {
-	network := &n.client.network
+func (n *Node) change(edit func([]*Link) []*Link) {
+	network := n.network
 	network.mu.Lock()
 	defer network.mu.Unlock()
 	links := edit(slices.Clone(n.openLinks()))
@@ -281,10 +269,10 @@ func (n *node) change(edit func([]*link) []*link) {
 }
 
 // remove tells whether the link was enlisted.
-func (n *node) remove(l *link) (was bool) {
-	n.change(func(links []*link) []*link {
+func (n *Node) remove(l *Link) (was bool) {
+	n.change(func(links []*Link) []*Link {
 		was = slices.Contains(links, l)
-		return slices.DeleteFunc(links, func(other *link) bool { return other == l })
+		return slices.DeleteFunc(links, func(other *Link) bool { return other == l })
 	})
 	return was
 }

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -13,12 +13,12 @@ import (
 )
 
 // secure makes a handshake under the client's credential. It tells how much of the time was the key's, and so says nothing of distance.
-func (c *Client) secure(ctx context.Context, raw net.Conn, protocol string) (h handshake, signing time.Duration, err error) {
-	if !isOutside(c.credential) {
-		h.conn, h.key, err = transport.Secure(ctx, raw, protocol, c.credential)
+func (w *Network) secure(ctx context.Context, raw net.Conn, protocol string) (h handshake, signing time.Duration, err error) {
+	if sig.InMemory(w.config.Credential) {
+		h.conn, h.key, err = transport.Secure(ctx, raw, protocol, w.config.Credential)
 		return h, 0, err
 	}
-	key := &handshakeKey{key: c.credential, turn: c.handshakeTurn, abandoned: ctx.Done()}
+	key := &handshakeKey{key: w.config.Credential, turn: w.handshakeTurn, abandoned: ctx.Done()}
 	signer, _ := sig.NewSigner(key) // The credential has passed the same check.
 	if h.conn, h.key, err = transport.Secure(ctx, raw, protocol, signer); key.failure != nil {
 		err = key.failure // TLS keeps only its text

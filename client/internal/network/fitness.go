@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"cmp"
@@ -10,15 +10,15 @@ import (
 const (
 	// stallAfter, and a round trip, is how long a node may owe writes and answer none before the client looks elsewhere.
 	stallAfter = budget.Stall
-	// stallGrace is how much longer it has once another node has shown that the ledger works.
-	stallGrace    = budget.Grace
+	// StallGrace is how much longer it has once another node has shown that the ledger works.
+	StallGrace    = budget.Grace
 	longestWarmUp = budget.WarmUp
 	// avoidFor is how long a node that could not serve writes gets no new ones, unless the client regrets leaving it.
 	avoidFor = 2 * time.Second
 	stayFor  = 10 * time.Second // see staysWith
 )
 
-// fitness is what speaks against a node as the entry node. It is guarded by network.mu.
+// fitness is what speaks against a node as the entry node. It is guarded by Network.mu.
 type fitness struct {
 	behind    time.Duration // for how long others have known of a leader or a term that it does not
 	adrift    time.Duration // for how long it has known no leader
@@ -48,18 +48,18 @@ type fitness struct {
 	answerAt time.Duration // and when it did
 }
 
-// avoid sends new writes elsewhere for a while, if there is anywhere else.
-func (w *network) avoid(n *node) {
+// Avoid sends new writes elsewhere for a while, if there is anywhere else.
+func (w *Network) Avoid(n *Node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if n.avoidUntil == 0 {
-		n.avoidUntil = w.client.elapsed() + avoidFor
+		n.avoidUntil = w.elapsed() + avoidFor
 		w.update()
 	}
 }
 
 // checkFitness runs once a tick, and reports whether the choice of the entry node is worth making again. It needs w.mu.
-func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (changed bool) {
+func (w *Network) checkFitness(n *Node, now time.Duration, uploading bool) (changed bool) {
 	was, links := w.lost(n), n.openLinks()
 	entered, _ := w.latestTerms()
 	if n.behind += tick; !n.usable() || !w.lags(n) && n.outlook.Term == entered {
@@ -109,7 +109,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 }
 
 // prepareToLeave uses the time that a node is given to warm up. Should it stay slow, the evidence and the connections are then at hand.
-func (w *network) prepareToLeave(n, witness *node) {
+func (w *Network) prepareToLeave(n, witness *Node) {
 	for _, other := range w.nodes { // pickEntry goes by distance, and not by who has answered first
 		if other != n && other.provedAt >= n.suspect && other.led() && !nearAs(witness, other.roundTrip) {
 			witness = other
@@ -120,20 +120,20 @@ func (w *network) prepareToLeave(n, witness *node) {
 	}
 	if witness.distant.Load() && w.standby == nil {
 		w.standby = witness
-		w.client.writer.prepare(witness)
+		w.config.Writer.Prepare(witness)
 	}
 }
 
 // leaveDeposed leaves a node that fell silent as the leader, once another node knows of a new one. The voters have found it stuck
 // already, so the client need not wait for a stall and a probe to learn that. It reports whether it has left n.
-func (w *network) leaveDeposed(n *node, now time.Duration) bool {
+func (w *Network) leaveDeposed(n *Node, now time.Duration) bool {
 	leads := n == w.leader.Load()
 	n.wasLeader = leads || n.wasLeader && n.silent > 0
 	if leads || !n.wasLeader || n.silent <= stallAfter+n.roundTrip {
 		return false
 	}
 	for _, other := range w.nodes {
-		if other != n && other.led() && other.outlook.Leader != n.name && !w.lags(other) && !w.lost(other) {
+		if other != n && other.led() && other.outlook.Leader != n.Name && !w.lags(other) && !w.lost(other) {
 			n.wasLeader, n.stuck, n.avoidUntil = false, true, now+avoidFor
 			return true
 		}
@@ -143,16 +143,16 @@ func (w *network) leaveDeposed(n *node, now time.Duration) bool {
 
 // regrets tells whether writes are late at an entry node that is much farther than n. Then n gets another chance at once.
 // It may be that only one of the entry node's connections crawls, which no probe shows.
-func (w *network) regrets(n *node, now time.Duration) bool {
+func (w *Network) regrets(n *Node, now time.Duration) bool {
 	entry := w.entry.Load()
-	return entry != nil && muchNearer(n, entry) && !w.staysWith(entry, now) && w.client.writer.longestFlight() > stallAfter+entry.roundTrip
+	return entry != nil && muchNearer(n, entry) && !w.staysWith(entry, now) && w.config.Writer.LongestFlight() > stallAfter+entry.roundTrip
 }
 
 // prepareStandby acts on the first sign that a node's region is cut off: it answers no write, and only distant nodes
 // have given up its leader. The client dials the nearest of those while they hold their election, since the
 // writes that pile up meanwhile need many connections, which take two round trips to open.
-func (w *network) prepareStandby(n *node) {
-	var nearest *node
+func (w *Network) prepareStandby(n *Node) {
+	var nearest *Node
 	for _, other := range w.nodes {
 		dissents := other.outlook.Term > n.outlook.Term || other.outlook.Term == n.outlook.Term && n.led() && !other.led()
 		if n.silent > stallAfter && dissents && other.usable() && (nearest == nil || other.roundTrip < nearest.roundTrip) {
@@ -163,15 +163,15 @@ func (w *network) prepareStandby(n *node) {
 		n.apart = 0
 	} else if n.apart == 2*tick { // at one tick, the same news may still be on its way to n
 		w.standby = nearest
-		w.client.writer.prepare(nearest)
+		w.config.Writer.Prepare(nearest)
 	}
 }
 
 // warmsUp tells whether an outage has just ended. A node far from the leader then has cold links and answers late.
 // But the way past it is as cold, so leaving it would only send the backlog twice.
-func (w *network) warmsUp(n *node, now time.Duration) bool {
+func (w *Network) warmsUp(n *Node, now time.Duration) bool {
 	const trips = 8 // to open a link's connections, and for TCP to get up to speed
-	since := time.Duration(w.client.writer.resumedAt.Load())
+	since := time.Duration(w.config.Backlog.ResumedAt.Load())
 	patience := min(trips*w.path, longestWarmUp)
 	if n.silent <= stallAfter {
 		patience = min(3*patience, budget.AnsweringWarmUp) // it is answering, however late, and has everyone's backlog to catch up on
@@ -181,15 +181,15 @@ func (w *network) warmsUp(n *node, now time.Duration) bool {
 
 // staysWith tells whether a client with a backlog has lately left one slow node already, and this one is answering. Then it is
 // the links or the leader that are full, and each further move would only send the backlog over them once more.
-func (w *network) staysWith(n *node, now time.Duration) bool {
-	return w.client.writer.behind.Load() && now < w.staysUntil && n.silent <= longestWarmUp
+func (w *Network) staysWith(n *Node, now time.Duration) bool {
+	return w.config.Backlog.Behind.Load() && now < w.staysUntil && n.silent <= longestWarmUp
 }
 
 // investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can
 // confirm a read either. And it tells one that lags from one that drains a backlog, whose answers are late too:
 // that one confirms a read as soon as the others. The leader is left only if it confirms reads later than they do, which
 // shows that the client's path to it is slow: the others would only forward to it. If n is stuck, it returns the first node that has shown so.
-func (w *network) investigate(n *node, now time.Duration, crowded bool) (witness *node) {
+func (w *Network) investigate(n *Node, now time.Duration, crowded bool) (witness *Node) {
 	if n.suspect = cmp.Or(n.suspect, now); n.provedAt < n.suspect {
 		w.probe(n, now)
 	} else if (n.silent <= stallAfter+n.roundTrip || n == w.leader.Load()) && !w.outpaced(n) {
@@ -202,7 +202,7 @@ func (w *network) investigate(n *node, now time.Duration, crowded bool) (witness
 		case other.provedAt < n.suspect:
 			w.probe(other, now)
 		case n == w.leader.Load() && n.probing && now-n.probedAt < w.clearlyLater(n, other):
-		case now-other.answerAt >= stallGrace && (witness == nil || other.answerAt < witness.answerAt):
+		case now-other.answerAt >= StallGrace && (witness == nil || other.answerAt < witness.answerAt):
 			witness = other
 		}
 	}
@@ -210,7 +210,7 @@ func (w *network) investigate(n *node, now time.Duration, crowded bool) (witness
 }
 
 // leave recalls the writes of a node that is stuck.
-func (w *network) leave(n *node, now time.Duration) {
+func (w *Network) leave(n *Node, now time.Duration) {
 	// Its neighbours may share its trouble, or be just back from their own, so each must show first that it works.
 	for _, other := range w.nodes {
 		if other.provedAt < n.suspect {
@@ -221,7 +221,7 @@ func (w *network) leave(n *node, now time.Duration) {
 }
 
 // outpaced tells whether a suspect has confirmed a read late, and well after another node. It needs w.mu.
-func (w *network) outpaced(n *node) bool {
+func (w *Network) outpaced(n *Node) bool {
 	for _, other := range w.nodes {
 		if other.provedAt >= n.suspect && n.probeTook() >= max(stallAfter+w.path, w.clearlyLater(n, other)) {
 			return true
@@ -232,38 +232,32 @@ func (w *network) outpaced(n *node) bool {
 
 // clearlyLater returns how long a probe must take at n to speak against it, given another node's. When the whole ledger is slow, probes
 // differ widely by chance, and no node can be quicker than the leader. It needs w.mu.
-func (w *network) clearlyLater(n, other *node) time.Duration {
+func (w *Network) clearlyLater(n, other *Node) time.Duration {
 	if n == w.leader.Load() {
 		return 2*other.probeTook() + stallAfter
 	}
-	return other.probeTook() + stallGrace
+	return other.probeTook() + StallGrace
 }
 
 // probe finds out whether a node keeps up with a working leader.
-func (w *network) probe(n *node, now time.Duration) {
+func (w *Network) probe(n *Node, now time.Duration) {
 	if !n.probing && n.usable() {
 		n.probing, n.probedAt = n.confirm(probeCall{n, now}), now
 	}
 }
 
 type probeCall struct {
-	node *node
+	node *Node
 	sent time.Duration
 }
 
-func (p probeCall) answered(a answer) {
-	c := p.node.client
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	if p.node.probing = false; a.err == nil {
-		p.node.provedAt, p.node.answerAt = p.sent, c.elapsed()
-	} else if p.node.avoidUntil != 0 {
-		p.node.avoidUntil = c.elapsed() + longestPause
-	}
-}
-
-func (w *writer) longestFlight() time.Duration {
+func (p probeCall) Answered(a Answer) {
+	w := p.node.network
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.box.LongestFlight(w.client.elapsed())
+	if p.node.probing = false; a.Err == nil {
+		p.node.provedAt, p.node.answerAt = p.sent, w.elapsed()
+	} else if p.node.avoidUntil != 0 {
+		p.node.avoidUntil = w.elapsed() + LongestPause
+	}
 }

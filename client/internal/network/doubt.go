@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"cmp"
@@ -25,24 +25,24 @@ type spare struct {
 	guided bool // it was to replace a detour
 	cancel context.CancelFunc
 	done   chan struct{} // closed once link or err is set
-	link   *link
+	link   *Link
 	err    error
 }
 
-// openSpare needs network.mu.
-func (n *node) openSpare(detour bool, open func(context.Context) (*link, error)) {
-	if n.client.network.stopped {
+// openSpare needs Network.mu.
+func (n *Node) openSpare(detour bool, open func(context.Context) (*Link, error)) {
+	if n.network.stopped {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.life)
 	s := &spare{detour: detour, guided: n.detoured(), cancel: cancel, done: make(chan struct{})}
 	n.spare = s
-	n.client.background.Go(func() {
+	n.network.config.Background.Go(func() {
 		defer cancel()
 		defer close(s.done)
 		l, err := open(ctx)
-		n.client.network.mu.Lock()
-		defer n.client.network.mu.Unlock()
+		n.network.mu.Lock()
+		defer n.network.mu.Unlock()
 		if s.link, s.err = l, err; err == nil && ctx.Err() != nil {
 			l.close(errIdle)
 		} else if err == nil && detour {
@@ -52,8 +52,8 @@ func (n *node) openSpare(detour bool, open func(context.Context) (*link, error))
 	})
 }
 
-// dropSpare needs network.mu.
-func (n *node) dropSpare() {
+// dropSpare needs Network.mu.
+func (n *Node) dropSpare() {
 	if n.spare.cancel(); n.spare.link != nil {
 		n.spare.link.close(errIdle)
 	}
@@ -61,18 +61,18 @@ func (n *node) dropSpare() {
 }
 
 // checkDoubt runs once a tick, and tells whether it has closed the node's links. struck says that one has just been
-// closed for its silence. It needs network.mu.
-func (n *node) checkDoubt(struck bool) (closed bool) {
+// closed for its silence. It needs Network.mu.
+func (n *Node) checkDoubt(struck bool) (closed bool) {
 	links, was := n.openLinks(), n.inDoubt
-	if n.inDoubt = slices.ContainsFunc(links, func(l *link) bool { return l.overdue(0) }); n.inDoubt && !was {
+	if n.inDoubt = slices.ContainsFunc(links, func(l *Link) bool { return l.overdue(0) }); n.inDoubt && !was {
 		n.challengePath()
 	} else if was && !n.inDoubt {
-		n.client.network.update()
+		n.network.update()
 	}
-	switch lively := slices.ContainsFunc(links, (*link).lively); {
+	switch lively := slices.ContainsFunc(links, (*Link).lively); {
 	case lively && n.spare != nil:
 		n.dropSpare()
-	case !lively && n.spare == nil && slices.ContainsFunc(links, (*link).needsSpare):
+	case !lively && n.spare == nil && slices.ContainsFunc(links, (*Link).needsSpare):
 		n.openSpare(false, n.openEitherWay)
 	}
 	outrun := n.spare != nil && n.spare.link != nil && n.spare.link.answered.Load()
@@ -91,18 +91,18 @@ func (n *node) checkDoubt(struck bool) (closed bool) {
 
 // patience returns how often the time is doubled for which the link may be silent before it is replaced. One to a distant node on which
 // no caller waits, while a near node takes the writes, gets long. Its path may be full, and the handshakes of all clients would
-// then keep it so. It needs network.mu.
-func (l *link) patience() int {
+// then keep it so. It needs Network.mu.
+func (l *Link) patience() int {
 	const unneeded = 4
-	n := l.node
-	if entry := n.client.network.entry.Load(); entry == nil || entry.distant.Load() || entry.inDoubt || !n.distant.Load() || l.awaited() {
+	n := l.Node
+	if entry := n.network.entry.Load(); entry == nil || entry.distant.Load() || entry.inDoubt || !n.distant.Load() || l.awaited() {
 		return n.strikes
 	}
 	return max(n.strikes, unneeded)
 }
 
 // awaited tells whether a call is open other than those by which the client watches the node.
-func (l *link) awaited() bool {
+func (l *Link) awaited() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, call := range l.calls {
@@ -117,26 +117,26 @@ func (l *link) awaited() bool {
 	return false
 }
 
-// needsSpare needs network.mu. Strikes do not put the spare off for long while a caller waits, since it takes over only if it is answered first.
-func (l *link) needsSpare() bool {
+// needsSpare needs Network.mu. Strikes do not put the spare off for long while a caller waits, since it takes over only if it is answered first.
+func (l *Link) needsSpare() bool {
 	return l.overdue(l.patience()) || l.stillFor() >= budget.LongestSpare && l.awaited()
 }
 
-// overdue needs network.mu.
-func (l *link) overdue(strikes int) bool { return l.stillFor() >= (doubtAfter+l.bestTrip())<<strikes }
+// overdue needs Network.mu.
+func (l *Link) overdue(strikes int) bool { return l.stillFor() >= (doubtAfter+l.bestTrip())<<strikes }
 
 // challengePath challenges every link that goes to the same machine first. If a caller waits for the node, it also challenges
-// those that would replace it. It needs network.mu.
-func (n *node) challengePath() {
-	first, awaited := cmp.Or(n.guide.Load(), n), slices.ContainsFunc(n.openLinks(), (*link).awaited)
-	for _, other := range n.client.network.nodes {
+// those that would replace it. It needs Network.mu.
+func (n *Node) challengePath() {
+	first, awaited := cmp.Or(n.guide.Load(), n), slices.ContainsFunc(n.openLinks(), (*Link).awaited)
+	for _, other := range n.network.nodes {
 		if cmp.Or(other.guide.Load(), other) == first || awaited {
 			other.challengeAll()
 		}
 	}
 }
 
-func (n *node) challengeAll() {
+func (n *Node) challengeAll() {
 	for _, l := range n.openLinks() {
 		l.challenge()
 	}

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"time"
@@ -20,17 +20,17 @@ const (
 	raceRequests = 8
 )
 
-// race is guarded by network.mu.
+// race is guarded by Network.mu.
 type race struct {
 	until  time.Duration // races are held
 	began  time.Duration
-	holder *node // the entry node, until it has answered
-	winner *node // the first of the others to answer
+	holder *Node // the entry node, until it has answered
+	winner *Node // the first of the others to answer
 	wonAt  time.Duration
 }
 
 // checkRace runs once a tick. It needs w.mu.
-func (w *network) checkRace(now time.Duration) {
+func (w *Network) checkRace(now time.Duration) {
 	r, entry, leader := &w.race, w.entry.Load(), w.leader.Load()
 	if r.holder != entry {
 		r.holder = nil
@@ -61,7 +61,7 @@ func (w *network) checkRace(now time.Duration) {
 }
 
 // judgeRace puts the winner before the entry node, once its lead is clear. It needs w.mu.
-func (w *network) judgeRace(now time.Duration) {
+func (w *Network) judgeRace(now time.Duration) {
 	if r := &w.race; r.holder != nil && r.winner != nil && now-r.wonAt >= raceMargin {
 		r.winner.lot, r.holder = min(r.winner.lot, r.holder.lot-1), nil
 		w.update()
@@ -69,7 +69,7 @@ func (w *network) judgeRace(now time.Duration) {
 }
 
 // confirm asks for a linearizable read of nothing, which succeeds only at a node that keeps up with a working leader.
-func (n *node) confirm(w waiter) (sent bool) {
+func (n *Node) confirm(w Waiter) (sent bool) {
 	links := n.openLinks()
 	if len(links) == 0 {
 		return false
@@ -79,12 +79,12 @@ func (n *node) confirm(w waiter) (sent bool) {
 }
 
 type racer struct {
-	node  *node
+	node  *Node
 	began time.Duration
 }
 
-func (p racer) answered(a answer) {
-	w, now := &p.node.client.network, p.node.client.elapsed()
+func (p racer) Answered(a Answer) {
+	w, now := p.node.network, p.node.network.elapsed()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch r := &w.race; {
@@ -92,7 +92,7 @@ func (p racer) answered(a answer) {
 	case p.node == r.holder:
 		w.judgeRace(now)
 		r.holder = nil
-	case a.err == nil && r.winner == nil:
+	case a.Err == nil && r.winner == nil:
 		r.winner, r.wonAt = p.node, now
 	}
 }

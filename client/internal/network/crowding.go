@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"time"
@@ -22,12 +22,12 @@ const (
 	longestBusyWait  = budget.Busy
 )
 
-// crowded needs network.mu.
-func (n *node) crowded() bool { return n.client.elapsed() < n.crowdedUntil }
+// crowded needs Network.mu.
+func (n *Node) crowded() bool { return n.network.elapsed() < n.crowdedUntil }
 
 // waitsInCrowd tells whether a near node that answers late has said that its path is full, and asks all near nodes again.
 // It needs w.mu.
-func (w *network) waitsInCrowd(n *node) bool {
+func (w *Network) waitsInCrowd(n *Node) bool {
 	for _, near := range w.nodes {
 		if links := near.openLinks(); len(links) > 0 && !near.distant.Load() && !near.askedOfCrowd && (near == n || n.crowded()) {
 			_, err := links[0].send(protocol.KindWatch, &protocol.Watch{}, openCall{waiter: crowdCall{near}})
@@ -39,28 +39,28 @@ func (w *network) waitsInCrowd(n *node) bool {
 
 // turnsAway tells whether n is the entry node of a client with few writes, and has said "busy" to a new one since it last
 // answered any. A client with many is a part of the crowd, and would only take it along.
-func (n *node) turnsAway() bool {
-	w := &n.client.writer
-	return w.turnedAwayBy.Load() == n && w.light.Load() && n.client.network.entry.Load() == n
+func (n *Node) turnsAway() bool {
+	b := n.network.config.Backlog
+	return b.TurnedAwayBy.Load() == n && b.Light.Load() && n.network.entry.Load() == n
 }
 
 // mostDials returns how many links to a distant node may be opening at once.
-func (w *network) mostDials(now time.Duration) int {
+func (w *Network) mostDials(now time.Duration) int {
 	if int64(now) < w.crowdedUntil.Load() {
 		return 1
 	}
 	return maxDials
 }
 
-type crowdCall struct{ node *node }
+type crowdCall struct{ node *Node }
 
-func (c crowdCall) answered(a answer) {
+func (c crowdCall) Answered(a Answer) {
 	n := c.node
-	pulse, err := protocol.ParsePulse(a.body)
-	n.client.network.mu.Lock()
-	defer n.client.network.mu.Unlock()
-	if n.askedOfCrowd = false; a.err == nil && err == nil && pulse.Crowded {
-		n.crowdedUntil = n.client.elapsed() + crowdMemory
-		n.client.network.crowdedUntil.Store(int64(n.crowdedUntil + stayFor))
+	pulse, err := protocol.ParsePulse(a.Body)
+	n.network.mu.Lock()
+	defer n.network.mu.Unlock()
+	if n.askedOfCrowd = false; a.Err == nil && err == nil && pulse.Crowded {
+		n.crowdedUntil = n.network.elapsed() + crowdMemory
+		n.network.crowdedUntil.Store(int64(n.crowdedUntil + stayFor))
 	}
 }

@@ -1,10 +1,10 @@
-package client
+package network
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
+	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/installed"
@@ -24,12 +24,11 @@ func FuzzProofs(f *testing.F) {
 	history := [][]byte{genesis.Entry(), root}
 
 	believes := func(t testing.TB, body []byte) (believed bool) {
-		c := &Client{common: &common{genesis: genesis}}
 		trust, err := installed.Founding(genesis)
-		if err := errors.Join(err, c.openVerifier(trust)); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
-		w := &network{client: c}
+		w := &Network{config: Config{Verifier: verifier.New(trust)}}
 		if reply, err := w.extend(body); err == nil {
 			if listed, err := w.verify(reply); err == nil {
 				if believed = true; listed.Hash() != directory.Hash() {
@@ -37,12 +36,12 @@ func FuzzProofs(f *testing.F) {
 				}
 			}
 		}
-		if reply, err := protocol.ParseJSON[protocol.Inclusion](body); err == nil && c.verifier.CheckInclusion(reply) == nil {
+		if reply, err := protocol.ParseJSON[protocol.Inclusion](body); err == nil && w.config.Verifier.CheckInclusion(reply) == nil {
 			if believed = true; !bytes.Equal(reply.Entry, history[reply.Position]) {
 				t.Fatalf("a false entry verifies: %s", body)
 			}
 		}
-		if len(c.Lineage().Links) > 0 {
+		if len(w.links()) > 0 {
 			t.Fatalf("a false change of nodes verifies: %s", body)
 		}
 		return believed

@@ -1,7 +1,8 @@
-package client
+package network
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 )
@@ -23,19 +24,19 @@ const (
 )
 
 // led tells whether the node can serve writes, by its own word.
-func (n *node) led() bool { return n.outlook.Leader != "" }
+func (n *Node) led() bool { return n.outlook.Leader != "" }
 
-func nearAs(n *node, roundTrip time.Duration) bool {
+func nearAs(n *Node, roundTrip time.Duration) bool {
 	return n.roundTrip < roundTrip+roundTrip/8+equallyNear
 }
 
-// muchNearer needs network.mu. Two paths of about the same length are as likely to crawl.
-func muchNearer(n, other *node) bool {
+// muchNearer needs Network.mu. Two paths of about the same length are as likely to crawl.
+func muchNearer(n, other *Node) bool {
 	return n.roundTrip > 0 && 2*n.roundTrip+equallyNear < other.roundTrip
 }
 
 // lags tells whether another node knows of a leader that n does not. It needs w.mu.
-func (w *network) lags(n *node) bool {
+func (w *Network) lags(n *Node) bool {
 	for _, other := range w.nodes {
 		if other.led() && other.usable() && !other.mute && (other.outlook.Term > n.outlook.Term || other.outlook.Term == n.outlook.Term && !n.led()) {
 			return true
@@ -45,7 +46,7 @@ func (w *network) lags(n *node) bool {
 }
 
 // latestTerms returns the highest term that any node has entered, and the highest in which one knows a leader. It needs w.mu.
-func (w *network) latestTerms() (entered, led uint64) {
+func (w *Network) latestTerms() (entered, led uint64) {
 	for _, n := range w.nodes {
 		if !n.usable() {
 			continue
@@ -58,7 +59,7 @@ func (w *network) latestTerms() (entered, led uint64) {
 }
 
 // forsaken tells whether most nodes have given up the leader of a term, whatever the rest still say. It needs w.mu.
-func (w *network) forsaken(term uint64) bool {
+func (w *Network) forsaken(term uint64) bool {
 	count := 0
 	for _, n := range w.nodes {
 		if n.usable() && n.ledIn == term && !n.led() {
@@ -69,18 +70,18 @@ func (w *network) forsaken(term uint64) bool {
 }
 
 // lost tells whether the calls that n holds should be put to another node. It needs w.mu.
-func (w *network) lost(n *node) bool {
-	if !n.usable() || n.mute || n.stuck || w.nodes[n.name] != n {
+func (w *Network) lost(n *Node) bool {
+	if !n.usable() || n.mute || n.stuck || w.nodes[n.Name] != n {
 		return true
 	}
 	if !w.lags(n) {
 		return false
 	}
-	return n.behind > w.grace(n) || n.outlook.Leader == n.name // a leader that was deposed unawares is most likely silent
+	return n.behind > w.grace(n) || n.outlook.Leader == n.Name // a leader that was deposed unawares is most likely silent
 }
 
 // grace is how long a node may lag before it is left. It needs w.mu.
-func (w *network) grace(n *node) time.Duration {
+func (w *Network) grace(n *Node) time.Duration {
 	if _, led := w.latestTerms(); led > n.outlook.Term && n.linked {
 		return newsGrace + n.roundTrip // it has missed a whole election
 	}
@@ -98,8 +99,8 @@ func (w *network) grace(n *node) time.Duration {
 }
 
 // pickEntry returns the entry node, or nil. It may be one that knows no leader, during an election. It needs w.mu.
-func (w *network) pickEntry(leader *node) *node {
-	var fit, spare []*node
+func (w *Network) pickEntry(leader *Node) *Node {
+	var fit, spare []*Node
 	for _, n := range w.nodes {
 		switch {
 		case !n.usable() || n.inDoubt && n != w.entry.Load():
@@ -110,15 +111,15 @@ func (w *network) pickEntry(leader *node) *node {
 		}
 	}
 	if len(fit) == 0 {
-		if fit = spare; slices.Contains(spare, leader) && !slices.ContainsFunc(spare, (*node).crowded) {
+		if fit = spare; slices.Contains(spare, leader) && !slices.ContainsFunc(spare, (*Node).crowded) {
 			return leader
 		}
 	}
 	if len(fit) == 0 {
 		return nil
 	}
-	nearest := slices.MinFunc(fit, func(a, b *node) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).roundTrip
-	demerit := func(n *node) int {
+	nearest := slices.MinFunc(fit, func(a, b *Node) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).roundTrip
+	demerit := func(n *Node) int {
 		switch {
 		case !nearAs(n, nearest):
 			return 4
@@ -133,11 +134,11 @@ func (w *network) pickEntry(leader *node) *node {
 		}
 		return 0
 	}
-	return slices.MinFunc(fit, func(a, b *node) int { return cmp.Or(demerit(a)-demerit(b), cmp.Compare(a.lot, b.lot)) })
+	return slices.MinFunc(fit, func(a, b *Node) int { return cmp.Or(demerit(a)-demerit(b), cmp.Compare(a.lot, b.lot)) })
 }
 
 // route tells the writer where to send, and from where to recall. It needs w.mu.
-func (w *network) route(leader *node) {
+func (w *Network) route(leader *Node) {
 	entry := w.pickEntry(leader)
 	if entry != nil && (!entry.led() || w.lags(entry) || w.awaitsLeader(entry)) {
 		entry = nil // new writes wait here, where they can still be given up for certain
@@ -148,9 +149,9 @@ func (w *network) route(leader *node) {
 	w.boundClock(entry)
 	if path := w.pathFrom(entry); entry != nil && path != w.path {
 		w.path = path
-		w.client.writer.setPath(path)
+		w.config.Writer.SetPath(path)
 	}
-	var lost []*node
+	var lost []*Node
 	for _, n := range w.nodes {
 		if n != entry && n.owed.Load() > 0 && (w.lost(n) || entry != nil && muchNearer(entry, n)) {
 			lost = append(lost, n)
@@ -161,12 +162,12 @@ func (w *network) route(leader *node) {
 		if entry != nil {
 			w.routed = entry.outlook
 		}
-		w.client.writer.redirect(entry, lost)
+		w.config.Writer.Redirect(entry, lost)
 	}
 }
 
 // pathFrom guesses how long a write takes through a node: at worst, a majority is as far as the farthest node. It needs w.mu.
-func (w *network) pathFrom(entry *node) (path time.Duration) {
+func (w *Network) pathFrom(entry *Node) (path time.Duration) {
 	if entry == nil {
 		return 0
 	}
@@ -179,7 +180,7 @@ func (w *network) pathFrom(entry *node) (path time.Duration) {
 }
 
 // awaitsLeader gives a leader that may be equally near a moment to speak for itself, once in each term. It needs w.mu.
-func (w *network) awaitsLeader(entry *node) bool {
+func (w *Network) awaitsLeader(entry *Node) bool {
 	named, term := w.nodes[entry.outlook.Leader], entry.outlook.Term
 	if w.settled >= term || named == nil || named.outlook == entry.outlook || named.trouble != nil || named.up && !nearAs(named, entry.roundTrip) {
 		return false
@@ -198,16 +199,39 @@ func (w *network) awaitsLeader(entry *node) bool {
 
 // leaderThrough returns the leader's name, or "". A follower may name one that has died, so its word
 // counts only while a probe has lately borne it out.
-func (w *network) leaderThrough(entry *node) string {
+func (w *Network) leaderThrough(entry *Node) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.client.elapsed()
+	now := w.elapsed()
 	if leader := w.leader.Load(); leader != nil && !w.lags(leader) {
-		return leader.name
+		return leader.Name
 	}
-	if entry.answerAt != 0 && now-entry.answerAt <= stallGrace {
+	if entry.answerAt != 0 && now-entry.answerAt <= StallGrace {
 		return entry.outlook.Leader
 	}
 	w.probe(entry, now)
 	return ""
 }
+
+// AwaitLeader returns the leader's name once the client has all of its connections to the node that takes its writes.
+func (w *Network) AwaitLeader(ctx context.Context) (string, *Failure) {
+	for {
+		changed := *w.changed.Load()
+		if n := w.entry.Load(); n != nil && n.pick() != nil && len(n.openLinks()) >= w.config.Connections {
+			if name := w.leaderThrough(n); name != "" {
+				return name, nil
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(tick):
+		case <-w.config.Life.Done():
+			return "", Closed()
+		case <-ctx.Done():
+			return "", GaveUp(ctx, w.Obstacle(""))
+		}
+	}
+}
+
+// ReachesLeader tells whether the leader itself is in reach.
+func (w *Network) ReachesLeader() bool { return w.leader.Load() != nil }

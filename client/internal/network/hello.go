@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"errors"
@@ -11,11 +11,11 @@ import (
 const greetEvery = time.Minute
 
 // greet tells the node what it should know of this client. It is the link's first call.
-func (l *link) greet() {
-	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Trip: true, Rivals: !l.node.trusted, Clock: l.node.client.ownClock()}
+func (l *Link) greet() {
+	hello := protocol.Hello{Fences: true, Renews: true, Extras: true, Crowding: true, Trip: true, Rivals: !l.Node.Trusted, Clock: l.Node.network.config.OwnClock()}
 	_, _ = l.send(protocol.KindHello, protocol.JSON(hello), openCall{waiter: greeting{l}})
 }
 
-type greeting struct{ link *link }
+type greeting struct{ link *Link }
 
-func (g greeting) answered(a answer) { g.link.answered.Store(!errors.Is(a.err, errLinkLost)) }
+func (g greeting) Answered(a Answer) { g.link.answered.Store(!errors.Is(a.Err, ErrLinkLost)) }

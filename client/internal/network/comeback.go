@@ -1,4 +1,4 @@
-package client
+package network
 
 import "time"
 
@@ -7,13 +7,13 @@ import "time"
 // answer a write of the same age. journal/decisions/going-back.md has the figures.
 
 // checkComeback runs once a tick, and reports whether n has just become fit to be the entry node again. It needs w.mu.
-func (w *network) checkComeback(n *node, now time.Duration) bool {
+func (w *Network) checkComeback(n *Node, now time.Duration) bool {
 	entry := w.entry.Load()
 	_, led := w.latestTerms()
 	switch {
 	// After an outage no node is ahead of another. And a backlog shows that the entry node does not serve the client either: most
 	// likely the path is full, and a write costs it least at a near node.
-	case n == entry || led == 0 || w.client.writer.behind.Load() && (entry == nil || muchNearer(n, entry)):
+	case n == entry || led == 0 || w.config.Backlog.Behind.Load() && (entry == nil || muchNearer(n, entry)):
 		was := n.away()
 		n.awayAt = 0
 		return was
@@ -35,15 +35,15 @@ func (w *network) checkComeback(n *node, now time.Duration) bool {
 
 // timeToBeat returns how soon a node that has been away must confirm a read. One that is too far to take the entry node's
 // place must only keep up.
-func (w *network) timeToBeat(n, entry *node) time.Duration {
+func (w *Network) timeToBeat(n, entry *Node) time.Duration {
 	if !nearAs(n, entry.roundTrip) {
 		return stallAfter + w.path + n.roundTrip
 	}
-	return max(entry.probeTook(), w.client.writer.longestFlight()) + tick
+	return max(entry.probeTook(), w.config.Writer.LongestFlight()) + tick
 }
 
-// away tells whether a node has failed while another served the client, and has yet to show that it is as quick. It needs network.mu.
-func (n *node) away() bool { return n.awayAt != 0 }
+// away tells whether a node has failed while another served the client, and has yet to show that it is as quick. It needs Network.mu.
+func (n *Node) away() bool { return n.awayAt != 0 }
 
-// probeTook returns how long the last probe that succeeded has taken. It needs network.mu.
-func (n *node) probeTook() time.Duration { return n.answerAt - n.provedAt }
+// probeTook returns how long the last probe that succeeded has taken. It needs Network.mu.
+func (n *Node) probeTook() time.Duration { return n.answerAt - n.provedAt }

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -16,9 +16,9 @@ import (
 const releasePatience = time.Second
 
 // checkRelease finds out whether a node is too old. It asks nothing unless the ledger still accepts such a release.
-func (n *node) checkRelease(l *link) {
+func (n *Node) checkRelease(l *Link) {
 	isOld := func(supports int) bool { return supports < version.OldestPeerSupports }
-	if !slices.ContainsFunc(n.client.KnownDirectory().Codes, func(code governance.Code) bool { return isOld(code.Apply) }) {
+	if !slices.ContainsFunc(n.network.Listed().Codes, func(code governance.Code) bool { return isOld(code.Apply) }) {
 		n.tooOld.Store(false)
 		return
 	}
@@ -29,11 +29,11 @@ func (n *node) checkRelease(l *link) {
 	}
 }
 
-// checkReleases returns why a flight must not leave, or nil.
-func (f *flight) checkReleases() error {
-	for _, n := range [...]*node{f.link.node, f.writer.client.network.leader.Load()} {
+// CheckReleases returns why no write may leave on the link, or nil.
+func (l *Link) CheckReleases() error {
+	for _, n := range [...]*Node{l.Node, l.Node.network.leader.Load()} {
 		if n != nil && n.tooOld.Load() {
-			return protocol.Failf(protocol.CodeUnavailable, "this program writes only to nodes of release %s or later, and %s is older: upgrade the nodes first, with their own release's commands", version.OldestPeer, n.name)
+			return protocol.Failf(protocol.CodeUnavailable, "this program writes only to nodes of release %s or later, and %s is older: upgrade the nodes first, with their own release's commands", version.OldestPeer, n.Name)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -24,9 +24,9 @@ type reserveTry struct {
 }
 
 // keepReserve returns the detour to keep, or nil, and looks for one if it is needed. It needs w.mu.
-func (w *network) keepReserve(direct, detoured, targets []*node, opening int, now time.Duration) *node {
+func (w *Network) keepReserve(direct, detoured, targets []*Node, opening int, now time.Duration) *Node {
 	entry := w.entry.Load()
-	if entry == nil || entry.detoured() || !entry.farFromLeader.Load() || w.client.options.NoDetours || !w.retake.hasWaited() {
+	if entry == nil || entry.detoured() || !entry.farFromLeader.Load() || w.config.NoDetours || !w.retake.hasWaited() {
 		return nil
 	}
 	for _, n := range direct {
@@ -34,7 +34,7 @@ func (w *network) keepReserve(direct, detoured, targets []*node, opening int, no
 			return nil
 		}
 	}
-	var reserve *node
+	var reserve *Node
 	for _, n := range detoured {
 		if n.farFromLeader.Load() && !nearAs(n, entry.roundTrip) && (reserve == nil || n.lot < reserve.lot) {
 			reserve = n
@@ -45,9 +45,9 @@ func (w *network) keepReserve(direct, detoured, targets []*node, opening int, no
 	}
 	for _, n := range targets {
 		tried := n.triedAsReserve.leader == entry.outlook.Leader && now-n.triedAsReserve.at < reserveMemory
-		if !tried && !n.up && n.name != entry.outlook.Leader {
+		if !tried && !n.up && n.Name != entry.outlook.Leader {
 			n.triedAsReserve, w.detours.reserveAt = reserveTry{entry.outlook.Leader, now}, now+reserveRest
-			n.openSpare(true, func(ctx context.Context) (*link, error) { return n.open(ctx, entry, nil) })
+			n.openSpare(true, func(ctx context.Context) (*Link, error) { return n.open(ctx, entry, nil) })
 			break
 		}
 	}

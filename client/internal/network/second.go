@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"errors"
@@ -12,18 +12,18 @@ import (
 // stays where it is, and is put to a second node as well. If that one is much quicker, other reads follow it for a while.
 
 const (
-	// readPatience, and a round trip, is how long a question waits before it is put to one more node.
-	readPatience = 400 * time.Millisecond
+	// ReadPatience is how long, beyond a round trip, a question waits before it is put to one more node.
+	ReadPatience = 400 * time.Millisecond
 	// mostSeconded is how many of a node's questions may be with others too, since it may be late only because all are busy.
 	mostSeconded = 16
 	shunFor      = 5 * time.Second
 	// tricklePatience is how long an answer may keep arriving from an untrusted node, and hold every copy back.
-	tricklePatience = 2 * readPatience
+	tricklePatience = 2 * ReadPatience
 )
 
 // seconds are the copies of a question that one node is late with.
 type seconds struct {
-	first   *node
+	first   *Node
 	began   time.Duration // when an answer was due
 	next    time.Duration // when another copy is
 	open    []*second
@@ -31,14 +31,14 @@ type seconds struct {
 }
 
 type second struct {
-	link    *link
+	link    *Link
 	number  uint64
 	sent    time.Duration
-	answer  answer
+	answer  Answer
 	answers chan<- *second
 }
 
-func (s *second) answered(a answer) {
+func (s *second) Answered(a Answer) {
 	s.answer = a
 	s.answers <- s
 }
@@ -49,13 +49,13 @@ const mostCopies = 3
 // bearsTrickle tells whether an answer that is still arriving is a reason to send no further copy. On a narrow line a copy would
 // only share that line. But a node can also make its answer last for ever, so one that is not trusted gets one rival.
 func (s *seconds) bearsTrickle() bool {
-	return s.first.trusted || len(s.open) > 0 || s.first.client.elapsed() < s.began+tricklePatience
+	return s.first.Trusted || len(s.open) > 0 || s.first.network.elapsed() < s.began+tricklePatience
 }
 
 // add sends one more copy, if that is due.
-func (s *seconds) add(q *question, tried []*node) {
-	c := s.first.client
-	now := c.elapsed()
+func (s *seconds) add(q *Question, tried []*Node) {
+	w := s.first.network
+	now := w.elapsed()
 	if now < s.next || len(s.open) == mostCopies {
 		return
 	}
@@ -65,12 +65,12 @@ func (s *seconds) add(q *question, tried []*node) {
 	} else if s.answers == nil {
 		s.answers = make(chan *second, mostCopies)
 	}
-	s.next = now + max(readPatience, (now-s.began)/2)
+	s.next = now + max(ReadPatience, (now-s.began)/2)
 	asked := append(slices.Clone(tried), s.first)
 	for _, other := range s.open {
-		asked = append(asked, other.link.node)
+		asked = append(asked, other.link.Node)
 	}
-	if l := c.network.choose(q, asked); l != nil {
+	if l := w.choose(q, asked); l != nil {
 		another := &second{link: l, sent: now, answers: s.answers}
 		var err error
 		if another.number, err = q.send(l, another); err == nil {
@@ -82,15 +82,15 @@ func (s *seconds) add(q *question, tried []*node) {
 // take tells whether the answer to a copy is one to the question. "Busy" is not, nor is "invalid", which a node says of a call that its release lacks.
 func (s *seconds) take(from *second) bool {
 	s.open = slices.DeleteFunc(s.open, func(other *second) bool { return other == from })
-	if err := from.answer.err; err != nil {
+	if err := from.answer.Err; err != nil {
 		failure, said := errors.AsType[*protocol.Failure](err)
-		if !said || failure.Code == protocol.CodeInvalid || !explain(from.link.node.name, err).final() {
+		if !said || failure.Code == protocol.CodeInvalid || !new(Explain(from.link.Node.Name, err)).final() {
 			return false
 		}
 	}
 	// After an election both answer at about the same time, and then it is chance that this one came first.
-	if now := s.first.client.elapsed(); now-from.sent < from.sent-s.began {
-		s.first.shun()
+	if now := s.first.network.elapsed(); now-from.sent < from.sent-s.began {
+		s.first.Shun()
 	}
 	return true
 }
@@ -104,20 +104,20 @@ func (s *seconds) forget() {
 	}
 }
 
-// shun has reads pass n over for a while.
-func (n *node) shun() { n.shunnedUntil.Store(int64(n.client.elapsed() + shunFor)) }
+// Shun has reads pass n over for a while.
+func (n *Node) Shun() { n.shunnedUntil.Store(int64(n.network.elapsed() + shunFor)) }
 
 // outrun tells whether other nodes have lately answered a read that n had long left unanswered, or had answered otherwise.
-func (n *node) outrun() bool {
+func (n *Node) outrun() bool {
 	until := time.Duration(n.shunnedUntil.Load())
-	return until != 0 && n.client.elapsed() < until
+	return until != 0 && n.network.elapsed() < until
 }
 
-// shunned tells whether reads should go to another node. It needs network.mu.
-func (n *node) shunned() bool { return n.mute || n.outrun() }
+// shunned tells whether reads should go to another node. It needs Network.mu.
+func (n *Node) shunned() bool { return n.mute || n.outrun() }
 
 // deserted tells whether a question should leave n, for a node that is not shunned.
-func (w *network) deserted(n *node, q *question, tried []*node) bool {
+func (w *Network) deserted(n *Node, q *Question, tried []*Node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !n.shunned() {

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"net"
@@ -14,7 +14,7 @@ import (
 func TestACallerDoesNotWriteToASocketThatMayBeFull(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		l := &link{calls: map[uint64]openCall{}, buffered: true}
+		l := &Link{calls: map[uint64]openCall{}, buffered: true}
 		l.conn = transport.NewFlushedConn(near, 0, func() { l.unflushed.Store(true) })
 		defer l.conn.Close()
 		number, _ := l.send(protocol.KindWrite, make(protocol.Raw, socketRoom), openCall{waiter: ignored{}})
@@ -24,7 +24,7 @@ func TestACallerDoesNotWriteToASocketThatMayBeFull(t *testing.T) {
 
 		_, _ = l.queue(protocol.KindWrite, protocol.Raw("small"), openCall{waiter: ignored{}})
 		pushed := make(chan struct{})
-		go func() { l.push(true); close(pushed) }()
+		go func() { l.Push(true); close(pushed) }()
 		synctest.Wait()
 		select {
 		case <-pushed:

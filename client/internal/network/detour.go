@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"cmp"
@@ -37,7 +37,7 @@ const (
 	mostWitnesses = 2 // which can outvote the one node in reach
 )
 
-// detours is guarded by network.mu.
+// detours is guarded by Network.mu.
 type detours struct {
 	stranded, served time.Duration // for how long the client has been; one of them is 0
 	restUntil        time.Duration
@@ -46,7 +46,7 @@ type detours struct {
 }
 
 // guiding tells a guide that is short of processor time from a target that is dead. Only the second is a reason to ask
-// for more detours than are needed. It is guarded by network.mu.
+// for more detours than are needed. It is guarded by Network.mu.
 type guiding struct {
 	knocks    int           // handshakes that it has yet to finish
 	busyUntil time.Duration // when a detour's other two handshakes should be over, if they are as late as the first
@@ -56,8 +56,8 @@ type guiding struct {
 func (g guiding) busy(now time.Duration) bool { return g.knocks > 0 || now < g.busyUntil }
 
 // knock makes the handshake with a guide.
-func (n *node) knock(ctx context.Context) (handshake, error) {
-	w, began := &n.client.network, n.client.elapsed()
+func (n *Node) knock(ctx context.Context) (handshake, error) {
+	w, began := n.network, n.network.elapsed()
 	w.mu.Lock()
 	n.guiding.knocks++
 	w.mu.Unlock()
@@ -65,24 +65,24 @@ func (n *node) knock(ctx context.Context) (handshake, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if n.guiding.knocks--; err == nil {
-		now := n.client.elapsed()
+		now := n.network.elapsed()
 		late := now - began - 2*n.roundTrip
 		n.guiding.busyUntil, n.guiding.slow = now+min(4*late, longestBusy), 4*late > longestBusy
 	}
 	return h, err
 }
 
-func (n *node) detoured() bool { return n.guide.Load() != nil }
+func (n *Node) detoured() bool { return n.guide.Load() != nil }
 
-// gone tells whether the client has no direct way to the node. It has one to a node that hangs up on it. It needs network.mu.
-func (n *node) gone() bool {
-	_, hungUp := errors.AsType[hangUp](n.trouble)
+// gone tells whether the client has no direct way to the node. It has one to a node that hangs up on it. It needs Network.mu.
+func (n *Node) gone() bool {
+	_, hungUp := errors.AsType[HangUp](n.trouble)
 	return n.detoured() || !n.up && !hungUp
 }
 
 // checkDetours runs once a tick. It needs w.mu.
-func (w *network) checkDetours(now time.Duration) {
-	var guides, targets, direct, detoured []*node // the last two could serve a call now
+func (w *Network) checkDetours(now time.Duration) {
+	var guides, targets, direct, detoured []*Node // the last two could serve a call now
 	opening := 0
 	for _, n := range w.nodes {
 		if n.spare != nil && n.spare.detour && n.spare.err != nil {
@@ -126,19 +126,19 @@ func (w *network) checkDetours(now time.Duration) {
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
 			w.closeDetours(kept)
 		}
-	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && !suffice && len(guides) > 0 && !w.client.options.NoDetours {
+	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && !suffice && len(guides) > 0 && !w.config.NoDetours {
 		d.open(targets, guides, opening, now)
 	} else if d.stranded >= strandedAfter && !suffice && len(guides) == 0 && now >= d.restUntil && len(detoured) > 0 {
 		d.restUntil = now + longestRedial
 		for _, n := range detoured {
-			w.client.background.Go(n.leaveDetourIfReached)
+			w.config.Background.Go(n.leaveDetourIfReached)
 		}
 	}
 }
 
 // leaveDetourIfReached is for a client whose detours have outlived their guide, as when that has retired. A node is not dialled while
 // its detour lasts, so the client would never find that it could have it as its next guide.
-func (n *node) leaveDetourIfReached() {
+func (n *Node) leaveDetourIfReached() {
 	l, err := n.open(n.life, nil, nil)
 	if err != nil {
 		return
@@ -153,52 +153,52 @@ func (n *node) leaveDetourIfReached() {
 
 // leaveForDetour sends new writes by a detour as soon as one is open that is as near as a silent entry node. A node whose messages
 // do not reach the leader takes over a second to find that out, and says only "busy" meanwhile. It needs w.mu.
-func (w *network) leaveForDetour(detoured []*node, now time.Duration) {
+func (w *Network) leaveForDetour(detoured []*Node, now time.Duration) {
 	entry := w.entry.Load()
 	if entry == nil || entry.detoured() || entry.suspect == 0 || entry.silent <= stallAfter || entry.avoidUntil != 0 {
 		return
 	}
-	if slices.ContainsFunc(detoured, func(n *node) bool { return nearAs(n, entry.roundTrip) }) {
+	if slices.ContainsFunc(detoured, func(n *Node) bool { return nearAs(n, entry.roundTrip) }) {
 		entry.avoidUntil = now + avoidFor
 		w.update()
 	}
 }
 
 // serves needs w.mu.
-func (w *network) serves(n *node) bool {
+func (w *Network) serves(n *Node) bool {
 	return n.usable() && !n.inDoubt && n.led() && !w.lags(n) && n.avoidUntil == 0 && (n.suspect == 0 || n.crowded() && n.silent <= longestCrowdWait)
 }
 
 // witnesses returns the detours that checked reads need beside the direct nodes, and tells whether the client then has all that it needs.
-func witnesses(direct, detoured []*node) (kept []*node, enough bool) {
+func witnesses(direct, detoured []*Node) (kept []*Node, enough bool) {
 	if len(direct) == 0 {
 		return nil, false
 	}
-	confirms := func(n *node) bool { return n.trusted || n.owner != direct[0].owner }
+	confirms := func(n *Node) bool { return n.Trusted || n.Owner != direct[0].Owner }
 	if slices.ContainsFunc(direct, confirms) {
 		return nil, true
 	}
-	kept = slices.DeleteFunc(detoured, func(n *node) bool { return !confirms(n) })
-	slices.SortFunc(kept, func(a, b *node) int { return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(a.lot, b.lot)) })
+	kept = slices.DeleteFunc(detoured, func(n *Node) bool { return !confirms(n) })
+	slices.SortFunc(kept, func(a, b *Node) int { return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(a.lot, b.lot)) })
 	return kept[:min(len(kept), mostWitnesses)], len(kept) > 0
 }
 
-// mayDetour needs network.mu.
-func (n *node) mayDetour() bool { return !n.client.options.NoDetours && !n.detourFailed }
+// mayDetour needs Network.mu.
+func (n *Node) mayDetour() bool { return !n.network.config.NoDetours && !n.detourFailed }
 
 // open asks for more detours, given how many are opening. The nearest nodes go first, but a node that was leading goes last,
 // since it is the likeliest to be out of the guide's reach.
-func (d *detours) open(targets, guides []*node, opening int, now time.Duration) {
-	distance := func(n *node) time.Duration {
-		if n.outlook.Leader == n.name {
+func (d *detours) open(targets, guides []*Node, opening int, now time.Duration) {
+	distance := func(n *Node) time.Duration {
+		if n.outlook.Leader == n.Name {
 			return time.Hour
 		}
 		return n.roundTrip
 	}
-	slices.SortFunc(targets, func(a, b *node) int {
+	slices.SortFunc(targets, func(a, b *Node) int {
 		return cmp.Or(cmp.Compare(a.triedDetour, b.triedDetour), cmp.Compare(distance(a), distance(b)))
 	})
-	slow := slices.ContainsFunc(guides, func(guide *node) bool { return guide.guiding.slow })
+	slow := slices.ContainsFunc(guides, func(guide *Node) bool { return guide.guiding.slow })
 	for _, n := range targets {
 		due, fresh := d.restUntil, n.triedDetour == 0 || now-n.triedDetour >= detourMemory
 		if !fresh {
@@ -209,7 +209,7 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 			due = d.allAt
 		}
 		if opening >= mostWitnesses {
-			guides = slices.DeleteFunc(guides, func(guide *node) bool { return guide.guiding.busy(now) })
+			guides = slices.DeleteFunc(guides, func(guide *Node) bool { return guide.guiding.busy(now) })
 		}
 		if now < due || len(guides) == 0 {
 			return
@@ -221,12 +221,12 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 		n.triedDetour, d.restUntil = now, now+detourRest
 		rand.Shuffle(len(guides), func(i, j int) { guides[i], guides[j] = guides[j], guides[i] })
 		asked := slices.Clone(guides[:min(len(guides), mostGuides)])
-		n.openSpare(true, func(ctx context.Context) (*link, error) { return n.openByAny(ctx, hedgeAfter, asked...) })
+		n.openSpare(true, func(ctx context.Context) (*Link, error) { return n.openByAny(ctx, hedgeAfter, asked...) })
 	}
 }
 
 // openEitherWay opens a spare. If a detour is silent, that may be for its guide, so the node is dialled directly too.
-func (n *node) openEitherWay(ctx context.Context) (*link, error) {
+func (n *Node) openEitherWay(ctx context.Context) (*Link, error) {
 	if guide := n.guide.Load(); guide != nil {
 		return n.openByAny(ctx, tick, nil, guide)
 	}
@@ -234,15 +234,15 @@ func (n *node) openEitherWay(ctx context.Context) (*link, error) {
 }
 
 // openByAny takes a nil guide for the direct way.
-func (n *node) openByAny(ctx context.Context, pause time.Duration, guides ...*node) (*link, error) {
-	return hedge.Race[*link]{
-		Attempt: func(ctx context.Context, number int) (*link, error) { return n.open(ctx, guides[number], nil) },
-		Pause:   pause, Discard: func(l *link) { l.close(errIdle) },
+func (n *Node) openByAny(ctx context.Context, pause time.Duration, guides ...*Node) (*Link, error) {
+	return hedge.Race[*Link]{
+		Attempt: func(ctx context.Context, number int) (*Link, error) { return n.open(ctx, guides[number], nil) },
+		Pause:   pause, Discard: func(l *Link) { l.close(errIdle) },
 	}.Among(ctx, len(guides))
 }
 
 // closeDetours needs w.mu.
-func (w *network) closeDetours(kept []*node) {
+func (w *Network) closeDetours(kept []*Node) {
 	for _, n := range w.nodes {
 		for _, l := range n.openLinks() {
 			if l.guide != nil && n != w.entry.Load() && !slices.Contains(kept, n) && !l.owesAnswer() {
@@ -253,15 +253,15 @@ func (w *network) closeDetours(kept []*node) {
 }
 
 // connectBy is connect by way of a guide.
-func (n *node) connectBy(ctx context.Context, guide *node) (handshake, error) {
+func (n *Node) connectBy(ctx context.Context, guide *Node) (handshake, error) {
 	h, err := n.askGuide(ctx, guide)
 	if err != nil {
-		return h, fmt.Errorf("by way of node %s: %w", guide.name, err)
+		return h, fmt.Errorf("by way of node %s: %w", guide.Name, err)
 	}
 	return h, nil
 }
 
-func (n *node) askGuide(ctx context.Context, guide *node) (h handshake, err error) {
+func (n *Node) askGuide(ctx context.Context, guide *Node) (h handshake, err error) {
 	outer, err := guide.knock(ctx)
 	if err != nil {
 		return h, err
@@ -269,12 +269,12 @@ func (n *node) askGuide(ctx context.Context, guide *node) (h handshake, err erro
 		outer.close()
 		return h, errOtherKey(guide)
 	}
-	raw, err := detour.Ask(ctx, outer.conn, []byte(n.name))
+	raw, err := detour.Ask(ctx, outer.conn, []byte(n.Name))
 	if err != nil {
 		return h, err
 	}
-	began := n.client.elapsed()
-	h, signing, err := n.client.secure(ctx, raw, transport.ClientProtocol)
-	h.trip, h.guide = n.client.elapsed()-began-signing, guide
+	began := n.network.elapsed()
+	h, signing, err := n.network.secure(ctx, raw, transport.ClientProtocol)
+	h.trip, h.guide = n.network.elapsed()-began-signing, guide
 	return h, err
 }

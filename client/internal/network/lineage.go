@@ -1,30 +1,17 @@
-package client
+package network
 
 import (
 	"context"
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/client/internal/verifier"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 )
 
-func (c *Client) openVerifier(trust *receipt.Trust) error {
-	if other := c.options.ShareWith; other != nil {
-		if c.verifier = other.verifier; c.verifier.Trust().ID() != trust.ID() {
-			return errors.New("the client to share with is of another ledger")
-		}
-		c.verifier.Restart(trust)
-		return nil
-	}
-	c.verifier = verifier.New(trust)
-	return nil
-}
-
-// withLineage runs a check, and again after asking the node for its lineage if the check met a node
+// WithLineage runs a check, and again after asking the node for its lineage if the check met a node
 // set that the client has not heard of. It may wait, so it must not run on a link's read loop.
-func (l *link) withLineage(ctx context.Context, check func() error) error {
+func (l *Link) WithLineage(ctx context.Context, check func() error) error {
 	if err := check(); !errors.Is(err, receipt.ErrUnknownSet) {
 		return err
 	}
@@ -35,20 +22,20 @@ func (l *link) withLineage(ctx context.Context, check func() error) error {
 	case l.learning <- struct{}{}:
 		defer func() { <-l.learning }()
 	case <-ctx.Done():
-		return fmt.Errorf("%w: it has yet to show its lineage", errLinkLost)
+		return fmt.Errorf("%w: it has yet to show its lineage", ErrLinkLost)
 	}
 	if err := check(); !errors.Is(err, receipt.ErrUnknownSet) {
 		return err
 	}
 	if l.unlearnt.Load() != failures {
-		return fmt.Errorf("%w: it has not shown its lineage", errLinkLost)
+		return fmt.Errorf("%w: it has not shown its lineage", ErrLinkLost)
 	}
-	if err := l.node.client.network.refresh(ctx, l); err != nil {
+	if err := l.Node.network.refresh(ctx, l); err != nil {
 		l.unlearnt.Add(1)
-		l.node.shun()
+		l.Node.Shun()
 		if _, failed := errors.AsType[*protocol.Failure](err); failed {
 			// That failure is of this call, and says nothing of the one being checked.
-			return fmt.Errorf("%w: it would not show its lineage: %s", errLinkLost, err.Error())
+			return fmt.Errorf("%w: it would not show its lineage: %s", ErrLinkLost, err.Error())
 		}
 		return err
 	}

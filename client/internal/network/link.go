@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"context"
@@ -32,55 +32,56 @@ const busyCalls = 2
 // socketRoom is less than any system buffers for a connection.
 const socketRoom = 16 << 10
 
-var errLinkLost = errors.New("the connection was lost")
+// ErrLinkLost is wrapped by the error of a call that has had no answer, and will have none.
+var ErrLinkLost = errors.New("the connection was lost")
 
-// hangUp is why a node has closed a connection. It does not unwrap, so that no call takes the failure for its own answer.
-type hangUp struct{ failure *protocol.Failure }
+// HangUp is why a node has closed a connection. It does not unwrap, so that no call takes the failure for its own answer.
+type HangUp struct{ Failure *protocol.Failure }
 
-func (h hangUp) Error() string { return h.failure.Reason }
+func (h HangUp) Error() string { return h.Failure.Reason }
 
-// answer is the end of a call.
-type answer struct {
-	body        []byte
-	err         error // a *protocol.Failure, or one that wraps errLinkLost
-	certificate *verifier.Certified
+// Answer is the end of a call.
+type Answer struct {
+	Body        []byte
+	Err         error // a *protocol.Failure, or one that wraps ErrLinkLost
+	Certificate *verifier.Certified
 	reminder    bool // it is no answer, and the call is still open
-	crowded     bool // its link has a long backlog of answers to come
+	Crowded     bool // its link has a long backlog of answers to come
 }
 
-// waiter gets exactly one answer, on the link's read loop, unless its call is forgotten first.
-type waiter interface{ answered(answer) }
+// Waiter gets exactly one answer, on the link's read loop, unless its call is forgotten first.
+type Waiter interface{ Answered(Answer) }
 
-type mailbox chan answer
+type mailbox chan Answer
 
-func (m mailbox) answered(a answer) { m <- a }
+func (m mailbox) Answered(a Answer) { m <- a }
 
 // remindedBox is a mailbox that also gets reminders, and has room for one beside the answer.
-type remindedBox chan answer
+type remindedBox chan Answer
 
-func (m remindedBox) answered(a answer) { m <- a }
+func (m remindedBox) Answered(a Answer) { m <- a }
 
 type ignored struct{}
 
-func (ignored) answered(answer) {}
+func (ignored) Answered(Answer) {}
 
 type openCall struct {
-	waiter  waiter
+	waiter  Waiter
 	patient bool  // the node may rightly sit on it
 	behind  int64 // link.queued before it
 }
 
-// link is one connection, over which calls are multiplexed.
-type link struct {
-	node          *node
-	guide         *node // nil unless it is a detour
+// Link is one connection, over which calls are multiplexed.
+type Link struct {
+	Node          *Node
+	guide         *Node // nil unless it is a detour
 	conn          *transport.Conn
 	uplink        *uplink       // under conn
-	roundTrip     time.Duration // an upper bound, from the handshake
-	load          int           // the wireBytes of its flights; guarded by writer.mu
-	learning      chan struct{} // full while the node is asked for its lineage; see withLineage
+	RoundTrip     time.Duration // an upper bound, from the handshake
+	load          int           // the bytes of its requests; guarded by the writer's lock
+	learning      chan struct{} // full while the node is asked for its lineage; see WithLineage
 	unlearnt      atomic.Int64  // how often that has failed
-	proving       chan struct{} // full while the node is asked for a certificate; see proveSize
+	Proving       chan struct{} // full while a caller asks the node for a certificate, so that others can share that
 	buffered      bool          // it is a socket, whose writes do not wait for the reader
 	unflushed     atomic.Bool   // conn waits for a call of Flush
 	answered      atomic.Bool   // the node has replied to the Hello in some way
@@ -105,22 +106,28 @@ type link struct {
 }
 
 // send starts a call and returns its number. If it returns an error, nothing was sent.
-func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
-	defer l.push(false)
+func (l *Link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
+	defer l.Push(false)
 	return l.queue(kind, body, call)
 }
 
-// push sees to it that the queued calls leave. If direct, and the socket is sure to have room, it writes
+// Push sees to it that the queued calls leave. If direct, and the socket is sure to have room, it writes
 // them itself, which spares the waking of a thread.
-func (l *link) push(direct bool) {
+func (l *Link) Push(direct bool) {
 	direct = direct && l.buffered && l.queued.Load()-l.taken.Load() <= socketRoom
 	if l.unflushed.Load() && l.unflushed.Swap(false) && (!direct || l.conn.Flush()) {
 		go l.flush()
 	}
 }
 
-// queue is send without push.
-func (l *link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
+// Queue starts a call, which leaves with the next Push. If it returns an error, nothing was sent.
+func (l *Link) Queue(kind protocol.Kind, body protocol.Body, w Waiter) error {
+	_, err := l.queue(kind, body, openCall{waiter: w})
+	return err
+}
+
+// queue is send without Push.
+func (l *Link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
 	l.mu.Lock()
 	if l.lost != nil {
 		defer l.mu.Unlock()
@@ -148,8 +155,12 @@ func (l *link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uin
 	return number, nil
 }
 
-// ask makes a call and waits for its answer.
-func (l *link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, patient bool) ([]byte, error) {
+// Ask makes a call that the node should answer soon, and waits for that until ctx ends.
+func (l *Link) Ask(ctx context.Context, kind protocol.Kind, body protocol.Body) ([]byte, error) {
+	return l.ask(ctx, kind, body, false)
+}
+
+func (l *Link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, patient bool) ([]byte, error) {
 	box := make(mailbox, 1)
 	number, err := l.send(kind, body, openCall{waiter: box, patient: patient})
 	if err != nil {
@@ -157,26 +168,26 @@ func (l *link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, 
 	}
 	select {
 	case a := <-box:
-		return a.body, a.err
+		return a.Body, a.Err
 	case <-ctx.Done():
 		l.forget(number)
-		return nil, fmt.Errorf("%w: %w", errLinkLost, ctx.Err())
+		return nil, fmt.Errorf("%w: %w", ErrLinkLost, ctx.Err())
 	}
 }
 
-// askOnce turns on an option of the connection.
-func (l *link) askOnce(kind protocol.Kind, asked *atomic.Bool) {
-	if !asked.Load() && !asked.Swap(true) {
-		_, _ = l.send(kind, protocol.Raw(nil), openCall{waiter: ignored{}})
+// Abridge asks the node to shorten its replies to writes on this link, unless that has been asked.
+func (l *Link) Abridge() {
+	if !l.abridged.Load() && !l.abridged.Swap(true) {
+		_, _ = l.send(protocol.KindAbridge, protocol.Raw(nil), openCall{waiter: ignored{}})
 	}
 }
 
-func (l *link) ping() {
+func (l *Link) ping() {
 	_, _ = l.send(protocol.KindWatch, &protocol.Watch{}, openCall{waiter: ignored{}})
 }
 
 // challenge is a ping that the node must answer in time to keep the link.
-func (l *link) challenge() {
+func (l *Link) challenge() {
 	l.mu.Lock()
 	fresh := l.pinged == 0
 	if fresh {
@@ -189,7 +200,7 @@ func (l *link) challenge() {
 }
 
 // idleFor notes that time has passed, and returns for how long the link has had no call.
-func (l *link) idleFor(passed time.Duration) time.Duration {
+func (l *Link) idleFor(passed time.Duration) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.calls) == 0 {
@@ -200,7 +211,7 @@ func (l *link) idleFor(passed time.Duration) time.Duration {
 
 // flush writes the calls that have been sent. On a busy link it first lets others that are ready add
 // theirs, since a system call costs more than all else in a small call.
-func (l *link) flush() {
+func (l *Link) flush() {
 	l.mu.Lock()
 	busy := l.urgent > busyCalls
 	l.mu.Unlock()
@@ -213,7 +224,7 @@ func (l *link) flush() {
 }
 
 // unanswered returns for how long a ping has been.
-func (l *link) unanswered() time.Duration {
+func (l *Link) unanswered() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pinged == 0 {
@@ -223,14 +234,14 @@ func (l *link) unanswered() time.Duration {
 }
 
 // owesAnswer tells whether a call is open that the node should answer soon.
-func (l *link) owesAnswer() bool {
+func (l *Link) owesAnswer() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.urgent > 0
 }
 
 // stillFor is unanswered, but zero for a link whose ping waits behind an upload that has moved.
-func (l *link) stillFor() time.Duration {
+func (l *Link) stillFor() time.Duration {
 	if l.lively() {
 		return 0
 	}
@@ -238,14 +249,14 @@ func (l *link) stillFor() time.Duration {
 }
 
 // lively tells whether the link is open, and has made progress in either direction since its last ping.
-func (l *link) lively() bool {
+func (l *Link) lively() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return (l.pinged == 0 || l.uploading) && l.lost == nil
 }
 
 // remind wakes the questions that have been open since the last tick, or all, so that they can think again.
-func (l *link) remind(all bool) {
+func (l *Link) remind(all bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.oldCalls
@@ -254,19 +265,19 @@ func (l *link) remind(all bool) {
 	}
 	for number, call := range l.calls {
 		if box, ok := call.waiter.(remindedBox); ok && (all || number <= old) && len(box) == 0 {
-			box <- answer{reminder: true}
+			box <- Answer{reminder: true}
 		}
 	}
 }
 
 // forget drops a call, so that its answer is ignored.
-func (l *link) forget(number uint64) {
+func (l *Link) forget(number uint64) {
 	l.mu.Lock()
 	l.take(number)
 	l.mu.Unlock()
 }
 
-func (l *link) take(number uint64) waiter {
+func (l *Link) take(number uint64) Waiter {
 	call, ok := l.calls[number]
 	delete(l.calls, number)
 	if ok && !call.patient {
@@ -279,21 +290,21 @@ func (l *link) take(number uint64) waiter {
 }
 
 // read delivers answers until the connection ends, and then fails the calls that remain.
-func (l *link) read() {
+func (l *Link) read() {
 	l.close(l.deliver())
 	l.mu.Lock()
 	calls, lost := l.calls, l.lost
 	l.calls, l.urgent = nil, 0
 	l.mu.Unlock()
-	if l.node.remove(l) && !errors.Is(lost, errIdle) {
-		l.node.challengeAll()
+	if l.Node.remove(l) && !errors.Is(lost, errIdle) {
+		l.Node.challengeAll()
 	}
 	for _, call := range calls {
-		call.waiter.answered(answer{err: lost})
+		call.waiter.Answered(Answer{Err: lost})
 	}
 }
 
-func (l *link) deliver() error {
+func (l *Link) deliver() error {
 	var certificate *verifier.Certified
 	var abridger protocol.Abridger
 	for {
@@ -308,14 +319,14 @@ func (l *link) deliver() error {
 		if err != nil {
 			return err
 		}
-		a := answer{body: frame.Body, certificate: certificate}
+		a := Answer{Body: frame.Body, Certificate: certificate}
 		switch frame.Kind {
 		case protocol.KindReply:
 			if frame.Call == 0 {
-				l.node.receivedAt.Store(int64(l.node.client.elapsed()))
+				l.Node.receivedAt.Store(int64(l.Node.network.elapsed()))
 			}
 		case protocol.KindCertificate:
-			if certificate, err = l.node.client.verifier.Parse(frame.Body); err != nil {
+			if certificate, err = l.Node.network.config.Verifier.Parse(frame.Body); err != nil {
 				return err
 			}
 			continue
@@ -324,8 +335,8 @@ func (l *link) deliver() error {
 			if err != nil {
 				return err
 			}
-			if a.err = failure; frame.Call == 0 {
-				return hangUp{failure}
+			if a.Err = failure; frame.Call == 0 {
+				return HangUp{failure}
 			}
 		default:
 			return fmt.Errorf("the node sent a frame of unknown kind %d", frame.Kind)
@@ -334,33 +345,33 @@ func (l *link) deliver() error {
 		l.silence, l.pinged = 0, 0
 		l.taken.Store(max(l.taken.Load(), l.calls[frame.Call].behind))
 		w := l.take(frame.Call)
-		a.crowded = l.urgent > crowdedCalls
+		a.Crowded = l.urgent > crowdedCalls
 		l.mu.Unlock()
 		if w != nil {
-			w.answered(a)
+			w.Answered(a)
 		}
 	}
 }
 
-func (l *link) close(cause error) {
+func (l *Link) close(cause error) {
 	l.mu.Lock()
 	if l.lost == nil {
-		l.lost = fmt.Errorf("%w: %w", errLinkLost, cause)
+		l.lost = fmt.Errorf("%w: %w", ErrLinkLost, cause)
 	}
 	l.mu.Unlock()
 	_ = l.conn.Close()
 }
 
-// bestTrip needs network.mu.
-func (l *link) bestTrip() time.Duration {
-	if l.node.up {
-		return min(l.roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
+// bestTrip needs Network.mu.
+func (l *Link) bestTrip() time.Duration {
+	if l.Node.up {
+		return min(l.RoundTrip, l.Node.roundTrip) // the handshake may have sat out a partition
 	}
-	return l.roundTrip
+	return l.RoundTrip
 }
 
-// check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs network.mu.
-func (l *link) check(sent upload) (pinged, closed bool) {
+// check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs Network.mu.
+func (l *Link) check(sent upload) (pinged, closed bool) {
 	roundTrip, strikes := l.bestTrip(), l.patience()
 	l.mu.Lock()
 	// Only what is ahead of the ping counts, since the system of a paused node goes on taking what comes later.

@@ -1,4 +1,4 @@
-package client
+package network
 
 import (
 	"crypto/tls"
@@ -17,7 +17,7 @@ type uplink struct {
 	*tls.Conn
 	written  atomic.Int64
 	finished atomic.Int64 // of that, by calls of Write that have returned
-	left     int64        // as of the last tick; guarded by network.mu
+	left     int64        // as of the last tick; guarded by Network.mu
 }
 
 func (u *uplink) Write(frames []byte) (n int, err error) {
