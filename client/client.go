@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/dial"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/session"
@@ -123,6 +124,7 @@ type common struct {
 
 	verifier   *verifier.Verifier
 	network    network.Network
+	reader     checked.Reader
 	writer     writer
 	gets       gets
 	resets     provenResets
@@ -206,6 +208,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if err := errors.Join(c.openVerifier(trust), c.openSession(trust)); err != nil {
 		return nil, err
 	}
+	c.reader = checked.Reader{Network: &c.network, Verifier: c.verifier, Session: &c.session}
 	c.writer.start(c)
 	c.network.Start(c.networkConfig(), cache)
 	c.background.Go(c.keepTime)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/internal/protocol"
@@ -132,7 +133,7 @@ func (c *Client) checkSide(ctx context.Context, span *Span, mark merkle.Prefix) 
 
 // marksFrom returns the mark of a size and some earlier ones, as the node that gave a page has them.
 func (c *Client) marksFrom(ctx context.Context, span *Span, size uint64) (trail.Trail, error) {
-	brief, cancel := context.WithTimeout(ctx, secondPatience)
+	brief, cancel := context.WithTimeout(ctx, checked.SecondPatience)
 	defer cancel()
 	marks, err := c.proveMarks(brief, span.Node, size)
 	if err != nil && !isLost(err) && ctx.Err() == nil { // A node that gave pages and no proofs could hold the feed to a crawl.

@@ -24,7 +24,9 @@ func (c *Client) directory(ctx context.Context, order *receipt.Trust) (*governan
 	seen := c.session.MinSize()
 	for more := true; more; {
 		call := c.network.DirectoryCall()
-		err := c.ask(ctx, network.Question{Kind: protocol.KindDirectory, Body: call, Node: c.options.Node, Fresh: true, Order: order}, func(_ *network.Link, body []byte) (err error) {
+		q := c.errand.question(c.options.Node, order)
+		q.Kind, q.Body, q.Fresh = protocol.KindDirectory, call, true
+		failure := c.network.Ask(ctx, q, func(_ *network.Link, body []byte) (err error) {
 			if more, err = c.network.Learn(call, body); more || err != nil {
 				return err
 			}
@@ -33,8 +35,8 @@ func (c *Client) directory(ctx context.Context, order *receipt.Trust) (*governan
 			}
 			return nil
 		})
-		if err != nil {
-			return nil, err
+		if failure != nil {
+			return nil, c.errand.failure(failure)
 		}
 	}
 	return c.network.Listed(), nil

@@ -1,8 +1,7 @@
 package client
 
 import (
-	"errors"
-
+	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -35,20 +34,27 @@ func (c *Client) preparing() *Client {
 // meanwhile returns a client for work that prepares later writes, and so is no part of the call that starts it.
 func (c *Client) meanwhile() *Client { return c.on(errand{prepares: true}) }
 
-// nodeFor returns the node that a question is put to, given the one that its caller names.
-func (e *errand) nodeFor(named string) string {
+// question returns whom to ask, given the node that the caller names, if any. If order is set, the question ends once the client has another.
+func (e *errand) question(named string, order *receipt.Trust) network.Question {
 	if e.prepares {
-		return ""
+		named = ""
 	}
-	return named
+	return network.Question{Node: named, Order: order, AfterVainRound: e.afterVainRound}
 }
 
-// failure returns the error of a question as its caller is to see it.
-func (e *errand) failure(err error) error {
-	failure, ok := errors.AsType[*Error](err)
+// failure returns the error of a question as its caller is to see it, or nil.
+func (e *errand) failure(f *network.Failure) error {
+	if f == nil {
+		return nil
+	}
+	return e.weigh(errorOf(f))
+}
+
+// weigh corrects the error of a read that prepares a write, since it is that write's error.
+func (e *errand) weigh(failure *Error) *Error {
 	switch {
-	case !ok || !e.prepares:
-		return err
+	case !e.prepares:
+		return failure
 	case e.previews:
 		return failure.unjudged()
 	}

@@ -43,15 +43,15 @@ func (r Result) String() string {
 // The rules of failures that are no rule's answer. Packages trade and governance name the others.
 const (
 	RuleBusy        = "busy"                   // the leader, or this client, has too much waiting
-	RuleNoLeader    = network.RuleNoLeader     // none is in reach
-	RuleNoAnswer    = network.RuleNoAnswer     // the node that was asked gave none
-	RuleBadAnswer   = network.RuleBadAnswer    // the last answer did not verify
-	RuleUnconfirmed = network.RuleUnconfirmed  // a node that the profile does not trust has answered, and no other member's node has agreed
-	RuleNoNode      = network.RuleNoNode       // the directory lists no node of that name
-	RuleForbidden   = network.RuleForbidden    // the node that was asked does not know this client's key, or knows it as revoked
+	RuleNoLeader    = "no-leader"              // none is in reach
+	RuleNoAnswer    = "no-answer"              // the node that was asked gave none
+	RuleBadAnswer   = "bad-answer"             // the last answer did not verify
+	RuleUnconfirmed = "unconfirmed"            // a node that the profile does not trust has answered, and no other member's node has agreed
+	RuleNoNode      = "no-node"                // the directory lists no node of that name
+	RuleForbidden   = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt   = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
-	RuleClosed      = network.RuleClosed       // the client was closed
-	RuleCannotSign  = network.RuleCannotSign   // the HSM or other signer that holds the key is away, locked or silent
+	RuleClosed      = "closed"                 // the client was closed
+	RuleCannotSign  = "cannot-sign"            // the HSM or other signer that holds the key is away, locked or silent
 	RuleLostEntry   = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleAwaitingApproval     = "awaiting-approval"     // the write is filed as Error.Instruction, which a second key has yet to approve
@@ -165,14 +165,6 @@ func errorOf(f *network.Failure) *Error {
 		e.Result = Refused
 	}
 	return e
-}
-
-// failed is errorOf for a failure that may be nil.
-func failed(f *network.Failure) error {
-	if f == nil {
-		return nil
-	}
-	return errorOf(f)
 }
 
 func errClosed() *Error { return errorOf(network.Closed()) }

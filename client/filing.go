@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
@@ -28,8 +29,9 @@ func (s actionSaver) file(ctx context.Context, e *trade.Event) (*Saved, error) {
 		}
 	}
 	if s.callersCheck != nil {
-		if err := s.callersCheck(Unshown(ctx), trade.InstructionID(s.profile.Name, e.FiledBody())); hasRule(err, RuleForbidden) && ResultOf(err) != Unknown {
-			return nil, s.keys.errand.failure(err) // Its reads have prepared this write too.
+		err := s.callersCheck(Unshown(ctx), trade.InstructionID(s.profile.Name, e.FiledBody()))
+		if cause, ok := errors.AsType[*Error](err); ok && cause.Rule == RuleForbidden && cause.Result != Unknown {
+			return nil, s.keys.errand.weigh(cause) // Its reads have prepared this write too.
 		} else if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -133,11 +134,11 @@ func cloneAll(items [][]byte) [][]byte {
 
 // get makes a call of its own for some keys.
 func (c *Client) get(ctx context.Context, read Read, q network.Question, keys [][]byte) (*Values, error) {
-	reply, err := c.readRows(ctx, read, q, func(fresh protocol.Freshness) *rowsMatter {
-		return &rowsMatter{kind: protocol.KindGet, call: &protocol.Get{Freshness: fresh, Keys: keys}, minSize: fresh.MinSize, keys: len(keys)}
+	reply, err := c.readRows(ctx, read, q, func(fresh protocol.Freshness) *checked.Rows {
+		return &checked.Rows{Kind: protocol.KindGet, Call: &protocol.Get{Freshness: fresh, Keys: keys}, MinSize: fresh.MinSize, Keys: len(keys)}
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.values}, nil
+	return &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.Values}, nil
 }

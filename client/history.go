@@ -3,12 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/client/internal/trail"
 	"tidewater.example/tidewater/entry"
@@ -33,12 +32,8 @@ func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey 
 func (c *Client) receiptFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
 	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
 		call.MinSize = min(c.minSize(), call.Position+1)
-		m, q := receiptMatter{c.verifier, call.Position}, network.Question{Kind: protocol.KindReceipt, Body: protocol.JSON(call), Node: c.errand.nodeFor(node), Order: order}
-		first, err := hear(ctx, c, q, m)
-		if err == nil && checkKey && holdsNoKey(first.answer.Entry) {
-			return agreed(ctx, c, q, m, first)
-		}
-		return first.answer, c.errand.failure(err)
+		reply, failure := c.reader.Receipt(ctx, c.errand.question(node, order), call, checkKey)
+		return reply, c.errand.failure(failure)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -69,9 +64,10 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 		if err != nil {
 			return nil, err
 		}
-		reply, err := c.consistency(ctx, order, node, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: floor})
-		if err != nil || order != c.Order() { // An answer from before an order must not enter the session.
-			return nil, err
+		q := c.errand.question(cmp.Or(node, c.options.Node), order)
+		reply, failure := c.reader.Consistency(ctx, q, protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: floor})
+		if failure != nil || order != c.Order() { // An answer from before an order must not enter the session.
+			return nil, c.errand.failure(failure)
 		}
 		return reply, c.show(ctx, reply.Certificate.Size)
 	})
@@ -79,47 +75,6 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 		return nil, nil, err
 	}
 	return reply.Proof, reply.Certificate, nil
-}
-
-func (c *Client) consistency(ctx context.Context, order *receipt.Trust, node string, call protocol.Consistency) (*protocol.ConsistencyReply, error) {
-	q := network.Question{Kind: protocol.KindConsistency, Body: protocol.JSON(call), Node: cmp.Or(node, c.options.Node), Fresh: true, Order: order}
-	q.Node = c.errand.nodeFor(q.Node)
-	m := proofMatter{c, call.MinSize}
-	first, err := hear(ctx, c, q, m)
-	if err != nil {
-		return nil, c.errand.failure(err)
-	}
-	reply := first.answer
-	// A false proof fools nobody, but a node that always gave one would keep its caller from ever getting a true one.
-	if q.Node == "" && call.NewSize != 0 && c.network.MayConfirm(first.from.Node) {
-		ctx, cancel := context.WithTimeout(ctx, secondPatience)
-		defer cancel()
-		if both, err := agreed(ctx, c, q, m, first); err == nil {
-			reply = both
-		}
-	}
-	return reply, nil
-}
-
-// proofMatter is a consistency proof. Between two given sizes there is only one.
-type proofMatter struct {
-	client  *Client
-	minSize uint64
-}
-
-func (m proofMatter) read(body []byte) (*protocol.ConsistencyReply, error) {
-	reply, err := m.client.verifier.CheckConsistency(body)
-	if err != nil {
-		return nil, err
-	}
-	return reply, m.client.session.Advance(m.minSize, reply.Certificate.Size)
-}
-
-func (proofMatter) agree(_ context.Context, a, b word[*protocol.ConsistencyReply]) (*protocol.ConsistencyReply, error) {
-	if !slices.Equal(a.answer.Proof, b.answer.Proof) {
-		return nil, errDiffer
-	}
-	return a.answer, nil
 }
 
 // Query selects committed entries.
@@ -210,28 +165,22 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	if err != nil {
 		return nil, err
 	}
-	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: floor}
+	call := checked.PageCall{NoKeys: query.NoKeys, MinSize: floor}
 	if query.anyRoster {
-		page.minSize = 0
+		call.MinSize = 0
 	}
-	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
-	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
-	if query.From < page.minSize {
-		page.call.Wait = max(query.Wait, time.Second)
+	call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
+	call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
+	if query.From < call.MinSize {
+		call.Wait = max(query.Wait, time.Second)
 	}
-	q := page.question(c.errand.nodeFor(cmp.Or(query.Node, c.options.Node)))
-	q.Wait, q.Avoid, q.Order = page.call.Wait, []string{avoid}, order
-	first, err := hear(ctx, c, q, &page)
-	span, err := first.answer, c.errand.failure(err)
-	if err == nil && query.Member != "" && span.Next > query.From {
-		span, err = page.confirm(ctx, q.Node, first)
-	} else if err == nil && !query.NoKeys && !first.from.Node.Trusted {
-		page.proveKeys(ctx, first)
+	q := c.errand.question(cmp.Or(query.Node, c.options.Node), order)
+	q.Avoid = []string{avoid}
+	page, first, failure := c.reader.Page(ctx, q, call)
+	if failure != nil || order != c.Order() { // A page from before an order must not enter the session.
+		return nil, c.errand.failure(failure)
 	}
-	if err != nil || order != c.Order() { // A page from before an order must not enter the session.
-		return nil, err
-	}
-	span.Node, span.from, span.tree = first.from.Node.Name, first.from, trail.Mark(merkle.Prefix{Size: first.answer.Certificate.Size, Root: first.answer.Certificate.Root})
+	span := spanOf(page, first)
 	if query.pin != nil && span.Next > query.From {
 		if err := c.markPage(ctx, query, span); err != nil && ResultOf(err) != Refused && avoid == "" {
 			return c.span(ctx, order, query, span.Node) // That node may just have failed.
@@ -263,45 +212,17 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	return span, nil
 }
 
-func parseWithNoKeys(body []byte) (protocol.EventsReply, error) {
-	reply, err := protocol.ParseEntriesReply(body)
-	return protocol.EventsReply{EntriesReply: reply, Keys: make([]uint32, len(reply.Entries))}, err
-}
-
-func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) ([]Entry, error) {
-	certificate := reply.Certificate
-	if err := c.verifier.Check(c.verifier.Intern(certificate)); err != nil {
-		return nil, err
+// spanOf returns a checked page as a span, given the word of the first node that was asked for it.
+func spanOf(page *checked.Page, first checked.Word[*checked.Page]) *Span {
+	shown := first.Answer.Certificate
+	span := &Span{Next: page.Next, Certificate: page.Certificate, Node: first.From.Node.Name, from: first.From, tree: trail.Mark(merkle.Prefix{Size: shown.Size, Root: shown.Root})}
+	if page.Entries != nil {
+		span.Entries = make([]Entry, len(page.Entries))
 	}
-	if reply.Next < call.From || reply.Next > max(call.From, certificate.Size) {
-		return nil, fmt.Errorf("a page from position %d ends at %d, with size %d committed", call.From, reply.Next, certificate.Size)
+	for i, e := range page.Entries {
+		span.Entries[i] = Entry(e)
 	}
-	entries := make([]Entry, len(reply.Entries))
-	if call.Member != "" {
-		if len(reply.Positions) != len(entries) {
-			return nil, fmt.Errorf("it has %d positions for %d entries", len(reply.Positions), len(entries))
-		}
-		least := call.From
-		for i, position := range reply.Positions {
-			if position < least || position >= reply.Next {
-				return nil, fmt.Errorf("position %d is out of order", position)
-			}
-			entries[i], least = Entry{position, reply.Entries[i], reply.Keys[i]}, position+1
-		}
-		return entries, nil
-	}
-	if reply.Next-call.From != uint64(len(entries)) {
-		return nil, fmt.Errorf("it has %d entries for positions %d up to %d", len(entries), call.From, reply.Next)
-	}
-	if len(entries) == 0 {
-		return nil, nil
-	}
-	leaves := make([]merkle.Hash, len(entries))
-	for i, bytes := range reply.Entries {
-		entries[i], leaves[i] = Entry{call.From + uint64(i), bytes, reply.Keys[i]}, merkle.LeafHash(bytes)
-	}
-	_, err := merkle.CheckRange(call.From, leaves, certificate.Size, reply.Proof, certificate.Root)
-	return entries, err
+	return span
 }
 
 // Feed yields the entries that query selects, in order, with no gap or repeat, and waits for more. It

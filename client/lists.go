@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -89,10 +90,10 @@ func (c *Client) savedList(ctx context.Context, read Read, query ListQuery) (*Li
 		call.After = []byte(max(string(after), string(own)))
 	}
 	return withLapses(ctx, c, read, func(l *lapses) (*ListPage, error) {
-		reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *rowsMatter {
+		reply, err := c.readRows(ctx, read, c.rowsQuestion(ctx, read), func(fresh protocol.Freshness) *checked.Rows {
 			call := *call
 			call.Freshness = fresh
-			return &rowsMatter{kind: protocol.KindList, call: &call, minSize: fresh.MinSize}
+			return &checked.Rows{Kind: protocol.KindList, Call: &call, MinSize: fresh.MinSize}
 		})
 		if err != nil {
 			return nil, err

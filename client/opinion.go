@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -69,11 +70,11 @@ func (f *flight) askOpinion(ctx context.Context, l *network.Link, call *protocol
 	if err != nil {
 		return nil
 	}
-	if shared := f.endedBy(ctx, f.refuserSays(), second); shared != nil || !slices.ContainsFunc(second.answer.Results, isConflict) {
+	if shared := f.endedBy(ctx, f.refuserSays(), second); shared != nil || !slices.ContainsFunc(second.Answer.Results, isConflict) {
 		return shared
 	}
 	// Another write has used the version since the first node judged. That node will now find a conflict too, and it is the nearest.
-	first, err := f.opinionOf(ctx, f.link, &protocol.Review{MinSize: max(call.MinSize, second.answer.Size), Request: call.Request})
+	first, err := f.opinionOf(ctx, f.link, &protocol.Review{MinSize: max(call.MinSize, second.Answer.Size), Request: call.Request})
 	if err != nil {
 		return nil
 	}
@@ -84,18 +85,18 @@ func isConflict(r protocol.Result) bool {
 	return r.Outcome == protocol.Refused && r.Rule == trade.RuleConflict
 }
 
-func (f *flight) opinionOf(ctx context.Context, l *network.Link, call *protocol.Review) (w word[*protocol.WriteReply], err error) {
+func (f *flight) opinionOf(ctx context.Context, l *network.Link, call *protocol.Review) (w checked.Word[*protocol.WriteReply], err error) {
 	c := f.writer.client
 	body, err := l.AskOnce(ctx, protocol.KindReview, call)
-	if w.from = l; err == nil {
-		w.answer, err = refusalsMatter{c, f.Writes}.read(body)
+	if w.From = l; err == nil {
+		w.Answer, err = refusalsMatter{c, f.Writes}.Read(body)
 	}
 	return w, err
 }
 
 // endedBy returns what two nodes agree on if that ends all the writes, and otherwise nil.
-func (f *flight) endedBy(ctx context.Context, a, b word[*protocol.WriteReply]) *protocol.WriteReply {
-	shared, err := refusalsMatter{f.writer.client, f.Writes}.agree(ctx, a, b)
+func (f *flight) endedBy(ctx context.Context, a, b checked.Word[*protocol.WriteReply]) *protocol.WriteReply {
+	shared, err := refusalsMatter{f.writer.client, f.Writes}.Agree(ctx, a, b)
 	if err != nil || slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Rival == nil }) {
 		return nil
 	}

@@ -2,13 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -42,33 +39,9 @@ func (c *Client) pick(ctx context.Context, positions []uint64) map[uint64][]byte
 	return picked
 }
 
-func (c *Client) pickUnder(ctx context.Context, order *receipt.Trust, positions []uint64) (proved []protocol.Picked, err error) {
+func (c *Client) pickUnder(ctx context.Context, order *receipt.Trust, positions []uint64) ([]protocol.Picked, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout/4) // Receipts can do all that a pick does.
 	defer cancel()
-	q := network.Question{Kind: protocol.KindPick, Body: &protocol.Pick{Positions: positions}, Node: c.options.Node, Order: order}
-	err = c.ask(ctx, q, func(_ *network.Link, body []byte) (err error) {
-		proved, err = c.checkPicked(positions, body)
-		return err
-	})
-	return proved, err
-}
-
-func (c *Client) checkPicked(positions []uint64, body []byte) ([]protocol.Picked, error) {
-	reply, err := protocol.ParsePickReply(body)
-	if err != nil {
-		return nil, err
-	} else if len(reply.Picked) != len(positions) {
-		return nil, fmt.Errorf("it has %d entries for %d positions", len(reply.Picked), len(positions))
-	} else if err := c.verifier.Check(c.verifier.Intern(reply.Certificate)); err != nil {
-		return nil, err
-	}
-	var checker merkle.Checker
-	for i, p := range reply.Picked {
-		if len(p.Entry) == 0 {
-			continue
-		} else if err := checker.Inclusion(merkle.LeafHash(p.Entry), positions[i], reply.Certificate.Size, p.Path, reply.Certificate.Root); err != nil {
-			return nil, err
-		}
-	}
-	return reply.Picked, nil
+	proved, failure := c.reader.Pick(ctx, c.errand.question(c.options.Node, order), positions)
+	return proved, c.errand.failure(failure)
 }

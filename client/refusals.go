@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/client/internal/checked"
 	"tidewater.example/tidewater/client/internal/network"
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/internal/protocol"
@@ -37,7 +38,7 @@ type refusalsMatter struct {
 	writes []*outbox.Write
 }
 
-func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
+func (m refusalsMatter) Read(body []byte) (*protocol.WriteReply, error) {
 	reply, err := protocol.ParseWriteReply(body)
 	if err == nil && len(reply.Results) != len(m.writes) {
 		err = fmt.Errorf("it has %d results for %d writes", len(reply.Results), len(m.writes))
@@ -45,18 +46,18 @@ func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
 	return &reply, err
 }
 
-// agree returns the results that two nodes share, and "unknown" for the rest. They must share one, and neither may
+// Agree returns the results that two nodes share, and "unknown" for the rest. They must share one, and neither may
 // allow a write that the other refuses.
-func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]) (*protocol.WriteReply, error) {
-	shared, err := &protocol.WriteReply{Results: make([]protocol.Result, len(m.writes))}, errIncomparable
-	for i, one := range a.answer.Results {
-		switch other := b.answer.Results[i]; {
+func (m refusalsMatter) Agree(_ context.Context, a, b checked.Word[*protocol.WriteReply]) (*protocol.WriteReply, error) {
+	shared, err := &protocol.WriteReply{Results: make([]protocol.Result, len(m.writes))}, checked.ErrIncomparable
+	for i, one := range a.Answer.Results {
+		switch other := b.Answer.Results[i]; {
 		case meetsLoss(&one) && meetsLoss(&other):
 			shared.Results[i], err = one, nil
 		case one.Outcome == protocol.Unknown || other.Outcome == protocol.Unknown:
 			shared.Results[i].Outcome = protocol.Unknown
 		case (one.Outcome == protocol.Refused) != (other.Outcome == protocol.Refused):
-			return nil, errDiffer
+			return nil, checked.ErrDiffer
 		case one.Outcome == protocol.Refused && one.Rule != other.Rule: // its version may have been used in between
 			shared.Results[i].Outcome = protocol.Unknown
 			if m.client.provedConflict(&other, m.writes[i].Body) != nil {
@@ -66,7 +67,7 @@ func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]
 			}
 		default:
 			shared.Results[i], err = protocol.Result{Outcome: one.Outcome, Rule: one.Rule, Reason: sharedReason(&one, &other)}, nil
-			shared.Results[i].Position = min(judgedAt(a.answer, i), judgedAt(b.answer, i))
+			shared.Results[i].Position = min(judgedAt(a.Answer, i), judgedAt(b.Answer, i))
 		}
 	}
 	return shared, err
@@ -93,12 +94,12 @@ func sharedReason(a, b *protocol.Result) string {
 }
 
 // refuserSays returns the first node's word on a flight of refused writes.
-func (f *flight) refuserSays() word[*protocol.WriteReply] {
+func (f *flight) refuserSays() checked.Word[*protocol.WriteReply] {
 	reply := &protocol.WriteReply{Size: f.refusals[0].position + 1}
 	for _, d := range f.refusals {
 		reply.Results = append(reply.Results, d.result)
 	}
-	return word[*protocol.WriteReply]{f.link, reply}
+	return checked.Word[*protocol.WriteReply]{From: f.link, Answer: reply}
 }
 
 // askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
@@ -114,8 +115,8 @@ func (f *flight) askAgain(ctx context.Context) *protocol.WriteReply {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	q := network.Question{Kind: protocol.KindWrite, Body: &f.request, Fresh: true, Tracer: (*secondCopy)(f)}
-	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, f.refuserSays())
-	if err != nil {
+	shared, failure := checked.Agreed(ctx, &c.network, q, refusalsMatter{c, f.Writes}, f.refuserSays())
+	if failure != nil {
 		return nil
 	}
 	if slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Outcome != protocol.Unknown }) {

@@ -234,5 +234,5 @@ func (s *Status) missesAll(awaited map[string]governance.Role) bool {
 // AwaitLeader returns the leader's name once the client has all of its connections to the node that takes its writes.
 func (c *Client) AwaitLeader(ctx context.Context) (string, error) {
 	name, failure := c.network.AwaitLeader(ctx)
-	return name, failed(failure)
+	return name, c.errand.failure(failure)
 }

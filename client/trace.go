@@ -52,6 +52,6 @@ type secondCopy flight
 func (s *secondCopy) Sent(to *network.Node) { (*flight)(s).traceSent(to) }
 
 func (s *secondCopy) Heard(from *network.Node, a network.Answer) {
-	reply, err := refusalsMatter{writes: s.Writes}.read(a.Body)
+	reply, err := refusalsMatter{writes: s.Writes}.Read(a.Body)
 	(*flight)(s).traceAnswer(from, reply, cmp.Or(a.Err, err))
 }

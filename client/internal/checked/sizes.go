@@ -1,4 +1,4 @@
-package client
+package checked
 
 import (
 	"context"
@@ -15,8 +15,8 @@ const sizePatience = time.Second
 // proveSize checks the size of a stale read, which no second node has vouched for. A size past the ledger's end would
 // enter the session, and then no honest node could answer it. Any certificate that is no shorter will do, so the node is
 // asked for its own only if the client has none, and reads that come together share that call.
-func (c *Client) proveSize(ctx context.Context, l *network.Link, size uint64) error {
-	proved := func() bool { return size <= max(c.session.Seen(), c.verifier.Largest()) }
+func (r *Reader) proveSize(ctx context.Context, l *network.Link, size uint64) error {
+	proved := func() bool { return size <= max(r.Session.Seen(), r.Verifier.Largest()) }
 	if l.Node.Trusted || proved() {
 		return nil
 	}
@@ -33,7 +33,7 @@ func (c *Client) proveSize(ctx context.Context, l *network.Link, size uint64) er
 	}
 	body, err := l.Ask(ctx, protocol.KindConsistency, protocol.JSON(protocol.Consistency{MinSize: size}))
 	if err == nil {
-		_, err = c.verifier.CheckConsistency(body)
+		_, err = r.Verifier.CheckConsistency(body)
 	}
 	if err == nil && !proved() {
 		err = fmt.Errorf("it is from size %d, for which the node has no certificate", size)
