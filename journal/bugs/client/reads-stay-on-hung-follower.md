@@ -6,7 +6,7 @@
 
 **Cause.** The follower answered pings. Only writes were watched for progress.
 
-**Fix.** A read that is 400 ms late is put to another node too, and the first answer counts (`client/second.go`). If the other was much quicker, the late node is passed
+**Fix.** A read that is 400 ms late is put to another node too, and the first answer counts (`client/internal/network/second.go`). If the other was much quicker, the late node is passed
 over for 5 s, and its other reads move. On real nodes with a hung disk the worst wait is 0.47 s. Simply moving a late read would never finish one that is long everywhere.
 
 **Tests.** `TestReadsLeaveAFollowerThatAnswersOnlyPings`, `TestAReadThatIsLongEverywhereIsNotBegunAnew`.

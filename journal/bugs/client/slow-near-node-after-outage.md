@@ -4,7 +4,7 @@
 
 **How it shows.** A majority is paused for 7 s. As it resumes, the client's near node has only 2 Mbit/s out. Writes then wait 2.4 to 2.8 s, in 4 runs of 4, though the way past that node takes 0.2 s. Either fault alone costs under a second.
 
-**Cause.** In part, `warmsUp` in client/fitness.go. After an outage the client does not question its entry node for 1.3 s, or three times that while the node answers anything.
+**Cause.** In part, `warmsUp` in client/internal/network/fitness.go. After an outage the client does not question its entry node for 1.3 s, or three times that while the node answers anything.
 
 **Attempts.** Two removals were tried, and neither was kept. The first run of each had 3 cores, and the later ones shared 8.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only arriving bytes counted as life, and the ping waited behind the request. The check for a stuck follower made the same mistake.
 
-**Fix.** Each tick the client measures what has left (`client/uplink.go`). Time in which bytes ahead of the ping leave does not count against a link, nor does time behind
+**Fix.** Each tick the client measures what has left (`client/internal/network/uplink.go`). Time in which bytes ahead of the ping leave does not count against a link, nor does time behind
 a slow line count against a node. Bytes after the ping prove nothing, since the system of a paused node takes them. The script's calls take 0.85 s, and send each byte once.
 
 **Test.** `TestAnUploadIsNotTakenForSilence`.
