@@ -97,12 +97,15 @@ func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32,
 			return nil, err
 		}
 	}
-	write, shown, err := keys.draftApproval(ctx, approved.Event)
+	write, readers, err := keys.draftApproval(ctx, approved.Event)
 	if err != nil {
 		return nil, err
 	}
 	d := c.newDraft(key, now, roster.TimeResets, write)
-	d.Keys = shown
+	d.Readers = readers
+	if d.Keys, err = keys.draftKeys(ctx, approved.Event); err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
@@ -152,6 +155,9 @@ func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err e
 	for i := range d.Writes { // all but the last are proofs of cards, which do nothing
 		w, _ := entry.ParseWrite(d.Writes[i].Body) // Describe has parsed it
 		saved, err = asOneCall(c, func(c *Client) (*Saved, error) {
+			if saved, err := c.preparing().actions().checkReaders(ctx, d, w); saved != nil || err != nil {
+				return saved, err
+			}
 			saved, err := alone.on(c.errand).await(ctx, w, d.Request(i))
 			if d.IsApproval() && hasRule(err, trade.RuleOtherApproval) {
 				return c.actions().findQuickerApproval(ctx, w)

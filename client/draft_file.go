@@ -38,6 +38,8 @@ type Draft struct {
 	Subject *governance.Subject `json:"subject,omitempty"`
 	// Keys open the sealed documents of an approval, for good.
 	Keys []DraftKey `json:"keys,omitempty"`
+	// Readers has, by member, the reading keys to which an approval grants its documents' keys.
+	Readers map[string][]byte `json:"readers,omitempty"`
 }
 
 // DraftWrite is a write's body, and its signature once it has one.

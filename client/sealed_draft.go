@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/sealing"
@@ -17,13 +20,21 @@ type DraftKey struct {
 	Key       []byte `json:"key"`
 }
 
-// draftApproval returns the write of an approved event, with its envelope, and the keys that open it.
-func (k *actionKeys) draftApproval(ctx context.Context, e trade.Event) (_ entry.Write, keys []DraftKey, err error) {
+// draftApproval returns the write of an approved event with its envelope, and the reading keys that this grants to, by member.
+func (k *actionKeys) draftApproval(ctx context.Context, e trade.Event) (_ entry.Write, readers map[string][]byte, err error) {
+	var grants []sealing.Grant
 	if e.NamesSealed() {
-		if e.Envelope, err = k.envelope(ctx, &e); err != nil {
-			return entry.Write{}, nil, err
-		}
+		e.Envelope, grants, err = k.envelope(ctx, &e)
 	}
+	readers = map[string][]byte{}
+	for _, grant := range grants {
+		readers[grant.Reader] = grant.ReadingKey
+	}
+	return e.Write(), readers, err
+}
+
+// draftKeys returns the keys that open an approved event.
+func (k *actionKeys) draftKeys(ctx context.Context, e trade.Event) (keys []DraftKey, err error) {
 	var documents []*sealing.Document
 	err = k.open(ctx, func(view sealing.View) {
 		documents, view = nil, k.sealer.withFiled(view, &e)
@@ -41,7 +52,33 @@ func (k *actionKeys) draftApproval(ctx context.Context, e trade.Event) (_ entry.
 		}
 		keys = append(keys, DraftKey{d.ID, first.label.NumberKey, first.label.Box, d.Key[:]})
 	}
-	return e.Write(), keys, err
+	return keys, err
+}
+
+// checkReaders keeps a draft from granting to a reading key that has been replaced since, and so may have been stolen. If its event
+// is saved already, it returns that receipt, and even then no node gets the draft.
+func (s actionSaver) checkReaders(ctx context.Context, d *Draft, approval entry.Write) (*Saved, error) {
+	if !d.IsApproval() || len(d.Readers) == 0 {
+		return nil, nil
+	}
+	roster, err := s.ledger.Roster(ctx, Read{})
+	if err != nil {
+		return nil, err
+	}
+	for _, reader := range slices.Sorted(maps.Keys(d.Readers)) {
+		if bytes.Equal(roster.SealingOf(reader).ReadingKey, d.Readers[reader]) {
+			continue
+		}
+		e, _ := trade.ParseEvent(approval) // Describe has parsed it
+		e.Envelope = nil
+		if saved, err := s.ledger.isSaved(ctx, &e); err != nil {
+			return nil, err
+		} else if saved {
+			return s.findQuickerApproval(ctx, e.Write())
+		}
+		return nil, errorf(NotNow, RuleNoReadingKey, "%s has changed its reading key since the draft was made, and the old one may be stolen: prepare and sign the draft again", reader)
+	}
+	return nil, nil
 }
 
 // describeEvent says what an approved event does, as far as the draft's keys open it.

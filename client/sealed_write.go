@@ -30,7 +30,7 @@ func (k *actionKeys) Write(ctx context.Context, write entry.Write) (saved *Saved
 	if err != nil || !e.NamesSealed() || slices.ContainsFunc(e.Bills, func(b trade.BillVersion) bool { return b.Version == math.MaxInt64 }) { // a probe
 		return k.Client.Write(ctx, write)
 	}
-	if e.Envelope, err = k.envelope(ctx, &e); err == nil {
+	if e.Envelope, _, err = k.envelope(ctx, &e); err == nil {
 		if k.errand.previews {
 			return k.Client.Write(ctx, write)
 		} else if saved, err = k.sendUnlessFiled(ctx, &e, write); !hasRule(err, trade.RuleOtherApproval) {
@@ -91,11 +91,11 @@ func (k *actionKeys) savedForm(ctx context.Context, e *trade.Event) (*trade.Even
 	return &first.Details, nil
 }
 
-// envelope checks what voters cannot, and returns the envelope of an event, which may be none.
-func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []byte, _ error) {
+// envelope checks what voters cannot, and returns the envelope of an event, which may be none, and the grants in that.
+func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []byte, grants []sealing.Grant, _ error) {
 	state, err := k.stateFor(ctx, e)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	documents := map[sealing.Name]*sealing.Document{}
 	var unfit error
@@ -111,28 +111,27 @@ func (k *actionKeys) envelope(ctx context.Context, e *trade.Event) (envelope []b
 		unfit = k.vet(view, e, state)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if unfit != nil && (!k.overruled || !hasRule(unfit, RuleUnreadable)) {
-		return nil, unfit
+		return nil, nil, unfit
 	}
 	if k.sealer.keyring == nil {
-		return nil, nil
+		return nil, nil, nil
 	} else if err := k.checkNoTwins(ctx, e, state, documents); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if isNote(e.Op) && e.Approval != nil { // It may be a grant: see checkGrantee.
 		if _, err := k.sealer.freshRoster(ctx, Read{}); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	err = k.sealer.underRoster(ctx, func(roster *governance.Roster) error {
-		grants, err := k.grants(roster, e, documents, state.credit)
-		if err == nil {
+	err = k.sealer.underRoster(ctx, func(roster *governance.Roster) (err error) {
+		if grants, err = k.grants(roster, e, documents, state.credit); err == nil {
 			envelope, err = k.sealer.keyring.Envelope(k.profile.Name, e, grants)
 		}
 		return err
 	})
-	return envelope, err
+	return envelope, grants, err
 }
 
 func isNote(op entry.Op) bool { return op == trade.OpNoteBill || op == trade.OpNoteCredit }

@@ -227,3 +227,39 @@ func TestASearchCountsWhatItCannotRead(t *testing.T) {
 		d.equal("a count of unreadable ones with "+whole, strings.Contains(d.shell("bank1", "tidewater search "+whole, 0), "may match"), false)
 	}
 }
+
+func TestADraftGrantsNothingToAKeyThatHasBeenReplaced(t *testing.T) {
+	d := newSealedDesk(t, "shipper1")
+	d.script("bank1 0 member key add seedless")
+	d.seal("bank1", "bank2")
+	d.script(`
+		bank1    0 member key add checker
+		bank1    0 member controls --needs-approval bill.transfer
+		bank2    0 member seeds --out stolen
+		auditor1 0 member seeds --add stolen`)
+	draft := func(number string) string {
+		return strings.NewReplacer("$N", number, "$I", firstInstruction).Replace(`
+			shipper1 0 bill issue --file a --number $N --holder bank1:acme --blank
+			bank1    3 bill transfer shipper1/$N --to bank2:buyer --version 1
+			bank1    0 instruction approve $I --prepare $N.json --key 3
+			bank1    0 draft sign $N.json --as checker`)
+	}
+	d.script(draft("SAVED") + "\nbank1 0 draft submit SAVED.json")
+	d.script(draft("ONLINE") + `
+		bank2 0 member seal --new-seed
+		bank1 0 instruction approve ` + firstInstruction + ` --as checker`)
+	d.script(draft("STALE") + `
+		bank2 0 member seeds --out stolen-again
+		auditor1 0 member seeds --add stolen-again
+		bank2 0 member seal --new-seed
+		bank1 3 draft submit STALE.json => bank2 has changed its reading key; prepare
+		bank1 3 draft submit STALE.json --as seedless => bank2 has changed its reading key
+		bank1 0 draft submit SAVED.json => already, and counted once
+		bank1 0 draft submit SAVED.json --as seedless => already, and counted once
+		bank1 0 draft submit ONLINE.json => already, and counted once
+		bank1 0 instruction approve ` + firstInstruction + ` --prepare anew.json --key 3
+		bank1 0 draft sign anew.json --as checker
+		bank1 0 draft submit anew.json --as seedless
+		bank2 0 bill show shipper1/STALE => bank2:buyer
+		auditor1 0 bill show ` + "$(tidewater --json bill show shipper1/STALE --as checker | grep -o 'shipper1/~s[A-Z2-7]*')" + ` => cannot read`)
+}
