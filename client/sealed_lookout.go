@@ -20,7 +20,7 @@ import (
 
 const (
 	// Unless a caller waits, the lookout pauses after each page: briefly if that has brought a document.
-	busyLookoutPause, quietLookoutPause = 40 * time.Millisecond, 500 * time.Millisecond
+	busyLookoutPause, quietLookoutPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// A skim waits pagePatience for its next page, since its node may have stalled.
 	pagePatience = 500 * time.Millisecond
 	// It ends once no write has named a number for lookoutLife.

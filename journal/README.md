@@ -317,6 +317,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Twelve voters on separate machines](measurements/twelve-machines.md) | The top rate and the wait between regions, beside 0.3.0. |
 | [Single writes, and the leader's processor](measurements/the-leaders-processor.md) | What each change of 0.6.0 costs a single write, and what priority for the ordered goroutine gains. |
 | [Where the time goes](measurements/where-the-time-goes.md) | Each phase of a write at full size, beside the limit, at the peak and at the top rates. |
+| [Sealed calls on one machine](measurements/sealed-on-one-machine.md) | Their p99 is five times the clear one there, since one generator does the sealing of twelve members. |
 | [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
 | [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
 | [An old ledger, with a disk for each node](measurements/a-disk-each.md) | The second, which held the peak for thirty minutes. |
