@@ -62,6 +62,21 @@ func TestAFilingTellsWhatMayHaveBecomeOfItsWrite(t *testing.T) {
 	}
 }
 
+// A revoked key is told nothing, so the write may have been saved before.
+func TestAKeyThatIsTurnedAwayBeforeAFilingLeavesTheResultUnknown(t *testing.T) {
+	e, ledger := trade.Event{Op: trade.OpTransfer, Document: "shipper1/B", Version: 1}, new(filingLedger)
+	s := actionSaver{ledger: ledger, keys: &actionKeys{Client: new(Client).preparing()}, profile: &Profile{Name: "bank1"}}
+	s.callersCheck = func(ctx context.Context, _ string) error {
+		if ctx.Value(unshown{}) == nil {
+			t.Error("a full disk would stop the caller's reads")
+		}
+		return errorf(Refused, RuleForbidden, "no such key")
+	}
+	if _, err := s.file(t.Context(), &e); ResultOf(err) != Unknown || ledger.writes > 0 {
+		t.Errorf("%v, after %d writes", err, ledger.writes)
+	}
+}
+
 func TestNoStepOfACallHidesWhatAnEarlierOneMayHaveSaved(t *testing.T) {
 	stray := &Error{Result: NotNow, Rule: trade.RuleNeedsApproval, Position: 5, MayBeSaved: true, Until: 30_000}
 	unsent, refused := errorf(NotNow, RuleNoAnswer, "the write was never sent"), &Error{Result: Refused, Position: 6}

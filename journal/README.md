@@ -193,6 +193,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The gateway](decisions/gateway.md) | A gateway keeps no state, so every write must name its version or reference, and can be retried through any other. |
 | [Quick tests](decisions/quick-tests.md) | A plain `go test` leaves most tests on real nodes, and nine tenths of the seeds, to CI. |
 | [One meaning for each word, and smaller types](decisions/words-and-types.md) | The meaning that users see keeps a word. Jobs of `Client` and `Core` get types with narrow interfaces. |
+| [Errands, and the client's parts](decisions/the-clients-parts.md) | A call derives a client that says what its steps are for, and no context does. Connections and checked reads have packages of their own. |
 | [The other interfaces, timed](decisions/other-interfaces.md) | Every interface beside 0.3.0. The feed was the worst, and now reads ahead of its handler. Then the commands' start, reads, an idle node, and votes beside a silent node. |
 | [A bulk issue's receipts](decisions/receipts-in-rounds.md) | A folder takes one change at a time, so a round of files is synced apart and linked into place. |
 | [Sealed by default](decisions/sealed-by-default.md) | The charter says that no document is clear, and each member still makes its own keys. |
