@@ -86,8 +86,9 @@ func AtVersion1(c *governance.Charter) { c.ApplyVersion = 0 }
 // AtVersion2 is AtVersion1 for version 2.
 func AtVersion2(c *governance.Charter) { c.ApplyVersion = 2 }
 
-// NewestFrozenVersion is the newest version of apply that must have digests and a stored ledger. Only the newest of all may be open.
-const NewestFrozenVersion = governance.MaxApplyVersion - 1
+// NewestFrozenVersion is the newest version of apply that must have digests and a stored ledger. Only the newest of all may be open,
+// and a release closes it by raising the number here.
+const NewestFrozenVersion = max(6, governance.MaxApplyVersion-1)
 
 // RaiseVersion is the action that puts the newest version of apply in force.
 var RaiseVersion = governance.Action{Code: governance.CodeChange{ApplyVersion: governance.MaxApplyVersion}}

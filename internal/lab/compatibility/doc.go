@@ -12,6 +12,7 @@
 //	bill.json     the document of receipts/issue.json
 //	audit.json    what that release's audit reported
 //
+// From 0.6.0 on, the ledger has clear documents and sealed ones.
 // 0.2.0-early.tar.gz is from a build of that version before its release.
 //
 // A release that adds a stored format adds its own, after extending testdata/story.sh to use that format:
@@ -22,6 +23,7 @@
 // written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
 // In VERSION-damaged.tar.gz, written by damaged.sh, the history has holes, remnants and an accepted loss.
 // VERSION-recovered.tar.gz, written by recovered.sh, has a recovery, approvals, an offer and a dossier.
+// That of 0.6.0 was founded sealed, and its profiles have the seeds that open it.
 // A bucket holds only full packs, which are too large to keep here, so a test has the release itself fill one.
 // The networks' private keys serve these tests alone.
 //

@@ -176,7 +176,7 @@ func compareStates(t *testing.T, opened, replayed *state.Machine) {
 	if bill := must(trade.DecodeBill(id, must(got.Get(trade.BillKey(id))))); bill.State != trade.Accomplished {
 		t.Errorf("the bill is %v", bill.State)
 	}
-	if held := must(got.Scan(trade.ListPrefix(trade.Held, "bank3"), nil, 10)); len(held) != 3 {
+	if held := must(got.Scan(append(trade.ListPrefix(trade.Held, "bank3"), byte(trade.KindBill)), nil, 10)); len(held) != 3 {
 		t.Errorf("bank3 holds %d bills", len(held))
 	}
 }

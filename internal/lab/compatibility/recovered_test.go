@@ -11,12 +11,13 @@ import (
 	"tidewater.example/tidewater/internal/bucket/buckettest"
 	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/version"
 )
 
 func TestWhatWaitedInARecoveredNetworkIsFinishedUnderTheNewestRules(t *testing.T) {
 	effort.Long(t)
 	t.Parallel()
-	for _, release := range []string{"0.4.0", "0.5.0"} {
+	for _, release := range []string{"0.4.0", "0.5.0", "0.6.0"} {
 		t.Run(release, func(t *testing.T) { finishWhatWaited(t, release) })
 	}
 }
@@ -36,8 +37,10 @@ func finishWhatWaited(t *testing.T, release string) {
 	voters := []string{"n5", "n6", "n7", "n8"}
 	check(t, n.Start(voters...))
 	check(t, n.AwaitConfirmed(n.ctx, voters...))
-	n.relabel()
-	n.raise()
+	if release != version.Code {
+		n.relabel()
+		n.raise()
+	}
 	var waiting struct{ Items []struct{ ID string } }
 	check(t, json.Unmarshal(n.runOn(n.binary, "instruction list --as checker --json"), &waiting))
 	if len(waiting.Items) != 1 {

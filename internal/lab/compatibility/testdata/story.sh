@@ -5,7 +5,7 @@ shopt -s extglob
 
 M=net/members B=shipper1/TWL-2027-000117 C=bank1/LC-2027-0042 R=stored/receipts
 mkdir -p $R
-tidewater up --dir net --nodes 3 --members 6
+tidewater up --clear --dir net --nodes 3 --members 6
 trap 'tidewater down --dir net' EXIT
 
 pass() {
@@ -100,6 +100,51 @@ tidewater bill accept $O --as $M/shipper1 --receipt $R/paper.json
 
 tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number LAST --holder bank2 --blank
 tidewater bill surrender shipper1/LAST --as $M/bank2
+
+# The events of version 6 are played on clear documents, and then on sealed ones.
+version6() {
+	local bill=shipper1/LOT-$1 credit=bank1/LC-$1 party=shipper2:exporter-$1
+	tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number "LOT-$1" --holder "$party" --blank --receipt "$R/issue-$1.json"
+	tidewater bill transfer "$bill" --to bank2:nobody --as $M/shipper2
+	tidewater bill return "$bill" --as $M/bank2 --receipt "$R/return-$1.json"
+	tidewater credit issue --as $M/bank1 --file terms.txt --number "LC-$1" --beneficiary "$party" --nominated bank2 --confirming bank3 --expiry 2099-04-30
+	tidewater credit confirm "$credit" --as $M/bank3
+	tidewater credit present "$credit" --as $M/shipper2 --bill "$bill" --percent 50 --drawing first
+	tidewater credit honour "$credit" --as $M/bank2 --receipt "$R/honour-$1.json"
+	tidewater credit reimburse "$credit" --as $M/bank3
+	tidewater credit reimburse "$credit" --as $M/bank1 --to-confirmer --receipt "$R/reimburse-$1.json"
+	tidewater bill surrender "$bill" --for amendment --as $M/bank1
+	tidewater bill replace "$bill" --as $M/shipper1 --file terms.txt --number "LOT-$1-E" --file amended.txt --number "LOT-$1-W" --blank
+	for part in E W; do tidewater bill surrender "$bill-$part" --for amendment --as $M/bank1; done
+	tidewater bill replace "$bill-E" --merge "$bill-W" --as $M/shipper1 --file terms.txt --number "LOT-$1-M" --blank
+	tidewater bill certify "$bill-M" --as $M/bank1 --receipt "$R/certify-$1.json"
+
+	tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number "KEPT-$1" --holder "$party" --blank
+	tidewater credit present "$credit" --as $M/shipper2 --bill "shipper1/KEPT-$1" --percent 50 --drawing second
+	tidewater credit honour "$credit" --drawing second --as $M/bank2
+	tidewater credit dispute "$credit" --drawing second --as $M/bank1
+	tidewater credit keep "$credit" --drawing second --as $M/bank2 --receipt "$R/keep-$1.json"
+	tidewater credit reimburse "$credit" --drawing second --without-bills --as $M/bank1
+}
+version6 CLEAR
+for member in bank1 bank2 shipper1 shipper2; do tidewater member seal --as $M/$member --receipt $R/seal-$member.json; done
+for member in bank3 insurer1; do tidewater member seal --only-read --as $M/$member; done
+version6 SEALED
+tidewater bill grant shipper1/KEPT-SEALED --to insurer1 --as $M/bank2 --receipt $R/grant.json
+tidewater credit grant bank1/LC-SEALED --to insurer1 --as $M/bank1
+tidewater member seal --new-seed --as $M/bank1
+
+# A sealed bill takes over a clear one's payment, and is then offered under dual control.
+tidewater bill surrender shipper1/KEPT-CLEAR --for amendment --as $M/bank2
+tidewater bill replace shipper1/KEPT-CLEAR --as $M/shipper1 --file terms.txt --number SWITCHED --blank
+tidewater member seeds --out seeds --as $M/bank2
+tidewater member seeds --add seeds --as checker/
+tidewater member controls --needs-approval bill.transfer --as $M/bank2
+id=$(tidewater bill offer shipper1/SWITCHED --to bank1:buyer --as $M/bank2 --json | jq -r .instruction) || true
+tidewater instruction approve "$id" --as checker/ --receipt $R/approved-SEALED.json
+tidewater bill take shipper1/SWITCHED --as $M/bank1
+pass time
+
 pass member --remove shipper1 --successor shipper1=shipper2
 tidewater bill accept shipper1/LAST --as $M/shipper2 --in-name-of shipper1 --receipt $R/successor.json
 

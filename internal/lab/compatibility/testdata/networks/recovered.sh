@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes VERSION-recovered.tar.gz: a whole network with a recovery behind it, and with an offer and an instruction that still wait.
 # Beside it are the order, a receipt that the order made void, a dossier, an export, and profiles of a clerk and a checker.
+# From 0.6.0 on the ledger is sealed.
 # Usage: recovered.sh VERSION, with that version's tidewater on the PATH.
 set -euo pipefail
 
