@@ -226,7 +226,7 @@ func spanOf(page *checked.Page, first checked.Word[*checked.Page]) *Span {
 }
 
 // Feed yields the entries that query selects, in order, with no gap or repeat, and waits for more. It
-// moves between nodes as they fail, and ends only with ctx, the client, a refusal, RuleUnstored, or at a loss
+// moves between nodes as they fail, and ends only with ctx, the client, a refusal, RuleUnstored, RuleOldSeeds, or at a loss
 // that the members have accepted, after yielding that error. To resume, start from the last position handled plus one, which a Cursor can store.
 // A start past the ledger's end is refused.
 func (c *Client) Feed(ctx context.Context, query Query) iter.Seq2[Entry, error] {

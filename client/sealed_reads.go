@@ -27,7 +27,10 @@ func readByNumber[T any](ctx context.Context, s sealer, read Read, kind trade.Ki
 		} else if roster, unread := s.freshRoster(ctx, read); unread != nil || roster.SealingOf(issuer).NumberKey == nil {
 			return nil, cmp.Or(unlessDenied(unread), err)
 		}
-		return nil, cmp.Or(s.checkReads(ctx, read), err)
+		if normal, err = s.idOf(ctx, read, name); err != nil { // which does not deny that a sealed one has the number
+			return nil, err
+		}
+		return get(normal)
 	}
 	t, err := s.resolve(ctx, read, name)
 	if err == nil && s.keyring != nil && !read.Stale && !trade.IsSealed(normal) && s.isKnownToSeal(issuer) {
@@ -257,7 +260,7 @@ func (s sealer) openPreview(ctx context.Context, saved *Preview) (*Preview, erro
 // openSpan gives a span what its Events need.
 func (s sealer) openSpan(ctx context.Context, query Query, span *Span) error {
 	var events []Event
-	for i := 0; i < len(span.Entries) && s.keyring != nil && !query.NoKeys; i++ {
+	for i := 0; i < len(span.Entries) && (s.keyring != nil || !s.client.profile.Auditor) && !query.NoKeys; i++ {
 		if e := span.Entries[i]; e.mayNameSealed() {
 			if event, err := e.undescribed(); err == nil { // The span's reader meets the error itself.
 				events = append(events, event)
@@ -266,9 +269,34 @@ func (s sealer) openSpan(ctx context.Context, query Query, span *Span) error {
 	}
 	read := Read{Node: query.Node}.settled()
 	read.MinPosition = max(span.Next, 1) - 1
-	view, err := s.learn(ctx, read, events, func(e *Event) bool { return s.readsFor(query.Member) || s.isConcerned(e) })
+	view, missing := s.wantedBy(events, func(e *Event) bool { return s.readsFor(query.Member) || s.isConcerned(e) })
 	span.open = func(e Event) Event { return s.openEvent(view, e) }
-	return err
+	if err := s.seek(ctx, read, missing); err != nil {
+		return err
+	} else if s.keyring != nil && len(unopened(missing)) == 0 || !s.lacksOwnKey(query, events, view) {
+		return nil
+	}
+	// The reader would move its cursor past an event that the member's newest seed may open.
+	err := s.checkReads(ctx, read)
+	if !hasRule(err, RuleOldSeeds) {
+		return err
+	}
+	c := s.client
+	_, _ = onDisk(ctx, c.disk, func() (any, error) { return nil, c.loadSeeds() }) // The profile may just have got it. If this fails, the objection stands.
+	if newer := c.sealer(); newer.seeds != s.seeds {
+		return newer.openSpan(ctx, query, span)
+	}
+	return errorf(NotNow, RuleOldSeeds, "this profile lacks the newest seed of %s, so its feed would pass over events that it cannot read: take that from "+
+		"another of its profiles with 'tidewater member seeds' or, if it is lost for good, run 'tidewater member seal --new-seed'", c.profile.Name)
+}
+
+// lacksOwnKey tells whether a view lacks a document of an event that is in the feed of the profile's own member.
+func (s sealer) lacksOwnKey(query Query, events []Event, view sealing.View) bool {
+	own := s.client.profile.Name
+	return slices.ContainsFunc(events, func(e Event) bool {
+		return (query.Member == own || e.Member == own || trade.Mentions(own, e.Write)) &&
+			slices.ContainsFunc(sealing.Mentioned(e.Details), func(name sealing.Name) bool { return view(name) == nil })
+	})
 }
 
 // isConcerned tells whether an event is by a member whose seeds the profile has, or names one.

@@ -27,7 +27,7 @@ func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error]
 			}
 			switch {
 			case err != nil:
-				if ResultOf(err) == Refused || isLost(err) || hasRule(err, RuleUnstored) || ctx.Err() != nil || !c.sleep(network.LongestPause, ctx.Done()) {
+				if ResultOf(err) == Refused || isLost(err) || hasRule(err, RuleUnstored) || hasRule(err, RuleOldSeeds) || ctx.Err() != nil || !c.sleep(network.LongestPause, ctx.Done()) {
 					yield(nil, err)
 					return
 				}

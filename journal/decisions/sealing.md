@@ -23,7 +23,7 @@ An earlier draft kept labels and grants in rows, with rows that led from a numbe
 | Bulk issue sorts by id, so that the order of a manifest does not show. | Sorting needs the ids, which only `client` computes. Shuffling runs of 2,000 hides as much, and needs none. |
 | A number is looked up in the book when it is needed. | Each look first caught up with the feed, at 0.9 ms, and 20,000 first transfers took 13.7 s. Concurrent calls now share a look: 1.4 to 1.7 s. |
 
-A grant names no reader, and a note that only grants commits to its reader, so that an approver knows what it signs. Reading keys are cached for up to 10 s, so a grant can go to a key that was just replaced. A list seeks a missing key in 64 of a document's events, and a read of that one document in 1,000.
+A grant names no reader, and a note that only grants commits to its reader, so that an approver knows what it signs. Reading keys are cached for up to 10 s, so a grant can go to a key that was just replaced. A list seeks a missing key in 64 of a document's events, and a read of that one document in 1,000. If the history is longer, [the book is caught up](../bugs/trade/a-buried-grant-was-not-found.md).
 
 A review found [five flaws](../bugs/trade/sealing-trusted-too-much.md) before any release.
 
