@@ -31,7 +31,8 @@ function search(kind: Kind, id: string): Content {
 function found(visit: Visit, kind: Kind, text: string): Content {
   if (kind === "record") return shown(visit, kind, text);
   const choice = (ids: string[]) => card(`${count(ids.length)} issuers have used this number`, ids.map((id) => h("p", "", documentLink(kind, id))));
-  const none = () => notice("warn", "Not found.", `No member has issued a ${kinds[kind].toLowerCase()} with the number "${text}".`);
+  const none = () =>
+    notice("warn", "Not found.", `We can read no ${kinds[kind].toLowerCase()} with the number "${text}". If it is sealed, only its parties can find it by number, and others need its sealed id.`);
   let ids: string[] = [];
   const load = async () => (ids.length === 1 ? ids : (ids = await idsOf(kind, text.trim()))); // a document that is shown stays
   return live(visit, 3, load, () => (ids.length > 1 ? choice(ids) : ids[0] ? shown(visit, kind, ids[0]) : none()));

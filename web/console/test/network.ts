@@ -22,9 +22,10 @@ export class Network {
   private readonly gateways: ChildProcess[] = [];
   private readonly checkers = new Map<string, string>();
 
-  constructor(nodes: number) {
+  /** Unless the ledger is sealed, tests of sealing turn it on for each member. */
+  constructor(nodes: number, ledger: "clear" | "sealed" = "clear") {
     try {
-      this.run("up", "--dir", this.path(), "--nodes", String(nodes), "--clear"); // Tests of sealing turn it on for each member.
+      this.run("up", "--dir", this.path(), "--nodes", String(nodes), ...(ledger === "clear" ? ["--clear"] : []));
     } catch (error) {
       this.close();
       throw error;

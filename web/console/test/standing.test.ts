@@ -117,7 +117,7 @@ test("a carrier sees what it has issued, and anyone finds a bill by its number a
   assert.deepEqual([...first.items, ...second.items].map(({ id }) => id), ["shipper3/HBL/7", "shipper3/ONLY"]);
 
   await follow(page, "Look up");
-  for (const [number, shown] of [["ONLY", "Issue bill shipper3/ONLY"], ["NONE", "No member has issued"], ["HBL/7", "2 issuers have used this number"]] as const) {
+  for (const [number, shown] of [["ONLY", "Issue bill shipper3/ONLY"], ["NONE", "We can read no bill of lading"], ["HBL/7", "2 issuers have used this number"]] as const) {
     await page.getByLabel("Issuer/number").fill(number);
     await page.keyboard.press("Enter");
     await sees(page, shown);

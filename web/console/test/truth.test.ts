@@ -189,7 +189,7 @@ test("a removal is not voted on an old list of unfinished business, yet a busy l
 
 test("a search finds a document once it is issued, and however its id was pasted", async () => {
   const page = await signIn(bank, undefined, at("bill", "LATER"));
-  await sees(page, "No member has issued");
+  await sees(page, "We can read no bill of lading");
   const id = bill("LATER");
   await sees(page, `Issue bill ${id}`);
   for (const text of [` ${id} `, "Shipper1/later"]) await sees(await signIn(bank, undefined, at("bill", text)), `Issue bill ${id}`);
