@@ -117,11 +117,20 @@ func (s actionSaver) doubtOriginal(ctx context.Context, file *document.Document,
 	if err != nil {
 		return "", err
 	}
+	issuer := trade.Issuer(credit.ID)
+	if trade.IsSealed(credit.ID) { // The caller may have named it so, and then could not compare the numbers.
+		id := issuer + "/" + s.keys.numberOf(trade.KindCredit, credit.ID)
+		if trade.IsSealed(id) {
+			return fmt.Sprintf("this profile cannot read the number of credit %s, so it cannot tell whether this is its MT700", id), nil
+		} else if _, other := file.OriginalAmount(id); other != nil {
+			return other.Error(), nil //nolint:nilerr // it is the doubt
+		}
+	}
 	marks, err := s.timeline.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
 	if err != nil {
 		return "", err
 	}
-	if issuer, _, _ := strings.Cut(credit.ID, "/"); issuer != s.actor(e) {
+	if issuer != s.actor(e) {
 		err = s.timeline.eachAmendment(ctx, credit, marks, credit.Version, func(trade.Event, bool) bool {
 			doubt = fmt.Sprintf("credit %s has had an amendment, and only its issuer can tell the MT700 of the issue from a later one", credit.ID)
 			return false

@@ -124,7 +124,8 @@ func sum(a, b, c string) string {
 }
 
 // OriginalAmount returns the amount of the MT700 with which the credit of an id was issued. An MT700 that amends
-// the credit looks the same, so give the file to the write too, with client.OriginalFrom.
+// the credit looks the same, so give the file to the write too, with client.OriginalFrom. A sealed id hides the number,
+// so only that write compares it with the file's.
 func (d *Document) OriginalAmount(id string) (string, error) {
 	c := d.Credit
 	if c == nil || c.Amendment {
@@ -132,6 +133,9 @@ func (d *Document) OriginalAmount(id string) (string, error) {
 	}
 	if c.Fault != nil {
 		return "", c.Fault
+	}
+	if normal, err := trade.NormalizeID(id); err == nil && trade.IsSealed(normal) {
+		return c.Amount, nil
 	}
 	_, number, _ := strings.Cut(id, "/")
 	return c.Amount, c.checkNumber(number)

@@ -645,6 +645,10 @@ Bills, credits, documents and bulk issue.
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)
 - [An approver could not see that a note was a grant](trade/a-grant-passed-for-a-note.md)
 - [A member's first filing of a presentation stopped followers](trade/a-first-filing-stopped-followers.md)
+- [A holder's own bill was called unreadable once its grant lay deep](trade/a-buried-grant-was-not-found.md)
+- [The console and a command denied a sealed bill that they could not read](trade/an-unreadable-number-was-denied.md)
+- [A feed under old seeds passed over the member's own bills](trade/a-feed-ran-on-under-old-seeds.md)
+- [A search and the check of an MT700 took a sealed id for a number](trade/a-sealed-id-passed-for-a-number.md)
 
 ## Governance
 

@@ -110,10 +110,14 @@ func (s *search) scanBlock(t *txn, row *sqlite3.Stmt, marked, possible uint64) {
 }
 
 func (s *search) hasPart(l *line) bool {
-	if s.withIssuer || len(s.part) == 0 {
-		return bytes.Contains(l.number, s.part)
+	if len(s.part) == 0 {
+		return true
 	}
-	return bytes.Contains(l.number[bytes.IndexByte(l.number, '/')+1:], s.part)
+	text, start := l.number, bytes.IndexByte(l.number, '/')+1
+	if s.withIssuer {
+		return bytes.Contains(text, s.part) && (!l.lacksNumber() || bytes.Contains(text[:start], s.part))
+	}
+	return bytes.Contains(text[start:], s.part) && !l.lacksNumber()
 }
 
 // lacksNumber tells whether a line has a sealed id, in upper case, in place of its number.
