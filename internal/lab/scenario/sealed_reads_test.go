@@ -24,7 +24,8 @@ func TestAFeedStopsAtABillThatANewerSeedMayOpen(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var end error
-	for _, end = range second.Feed(ctx, client.Query{Member: "bank1"}) {
+	for _, err := range second.Feed(ctx, client.Query{Member: "bank1"}) {
+		end = err
 	}
 	d.equal("the end of a feed that is followed", ruleOf(end), client.RuleOldSeeds)
 	d.equal("it has ended only with its context", ctx.Err(), nil)
