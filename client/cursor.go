@@ -22,6 +22,7 @@ const RuleCursor = "cursor"
 type Cursor string
 
 // CursorAt returns the cursor of a reader that has handled all that query selects before its From.
+// Give it the query that was read with. One that is not pinned is taken to be of the client's latest reader that has got so far.
 func (c *Client) CursorAt(query Query) Cursor {
 	id := c.genesis.ID()
 	cursor := fmt.Sprintf("%d@%x", max(query.From, 1)-1, id[:8]) // position 0 is the genesis, and no event
@@ -61,7 +62,7 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 		if err != nil {
 			return query, errorf(Refused, "invalid", "the cursor %.80q cannot be read: %v", cursor, err)
 		}
-		query.pin = newPin(pin{era, query.From, marks})
+		query.pin = newPin(c.readings.refine(pin{era: era, from: query.From, marks: marks}))
 		return query, c.refuseVoid(query)
 	}
 	what := "ledger"

@@ -20,9 +20,10 @@ const RulePastBase = "past-base"
 
 // Pin ties a query's From to the history as the client knows it now. If the client then takes up a recovery order that has not
 // surely kept all before the query's From, the query is refused under RulePastBase. Resume, Feed and Spans pin their queries.
+// The copies of a pinned query share a record of what they have read, so each reader needs its own.
 func (c *Client) Pin(query Query) Query {
 	if query.pin == nil {
-		query.pin = newPin(pin{era: era(c.Order())})
+		query.pin = newPin(c.readings.at(era(c.Order()), query.From))
 	}
 	return query
 }
@@ -34,11 +35,13 @@ func (q Query) Lagging(unhandled func() uint64) Query {
 	return q
 }
 
-// A pin names the history that a query's reader has read.
-type pin struct {
-	era   string
-	from  uint64      // where the reader went on from a cursor, or came into this era
-	marks trail.Trail // of what it had read by then
+// Handed returns the query of a reader that has also been handed all before the From of another, which Resume has returned.
+// It then takes pages only of the history that both have read.
+func (q Query) Handed(reached Query) Query {
+	if reached.pin != nil {
+		q.beside = reached.pin.Load()
+	}
+	return q
 }
 
 func newPin(p pin) *atomic.Pointer[pin] {
@@ -58,7 +61,7 @@ func (c *Client) movePin(ctx context.Context, query Query) error {
 		err = c.checkKept(ctx, query, verdict)
 	}
 	if err == nil {
-		query.pin.Store(&pin{era(order), query.From, verdict.marks})
+		query.pin.Store(&pin{era: era(order), from: query.From, marks: verdict.marks})
 	}
 	return err
 }
@@ -171,7 +174,7 @@ func (c *Client) newestKept(ctx context.Context, v placeVerdict) (size uint64, f
 
 // historyLacks tells whether a node proves that the present history has another root at a checkpoint's size.
 func (c *Client) historyLacks(ctx context.Context, seen merkle.Prefix) (bool, error) {
-	marks, err := c.proveMarks(ctx, c.options.Node, seen.Size)
+	marks, _, err := c.proveMarks(ctx, c.options.Node, seen.Size)
 	if isLost(err) { // No proof will ever come, and a reader has yet to cross that loss or stands at its end.
 		return false, nil
 	}

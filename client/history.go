@@ -25,21 +25,25 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 
 // receiptAt also returns the key that signed a write, if the call asks for it. Unless checkKey is set, that is one node's word.
 func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
-	return c.receiptFrom(ctx, c.options.Node, call, checkKey)
-}
-
-// receiptFrom is receiptAt from the node of a name, or from any.
-func (c *Client) receiptFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
-	reply, err := inOneEra(c, func(order *receipt.Trust) (*protocol.Inclusion, error) {
-		call.MinSize = min(c.minSize(), call.Position+1)
-		reply, failure := c.reader.Receipt(ctx, c.errand.question(node, order), call, checkKey)
-		return reply, c.errand.failure(failure)
-	})
+	word, err := c.inclusionFrom(ctx, c.options.Node, call, checkKey)
 	if err != nil {
 		return nil, 0, err
 	}
-	c.Observe(call.Position)
+	reply := word.Answer
 	return &receipt.Receipt{Position: call.Position, Entry: reply.Entry, Path: reply.Path, Certificate: reply.Certificate, Lineage: c.Lineage()}, reply.Key, nil
+}
+
+// inclusionFrom returns the verified proof of an entry, from the node of a name or from any.
+func (c *Client) inclusionFrom(ctx context.Context, node string, call protocol.Receipt, checkKey bool) (checked.Word[*protocol.Inclusion], error) {
+	word, err := inOneEra(c, func(order *receipt.Trust) (checked.Word[*protocol.Inclusion], error) {
+		call.MinSize = min(c.minSize(), call.Position+1)
+		word, failure := c.reader.Receipt(ctx, c.errand.question(node, order), call, checkKey)
+		return word, c.errand.failure(failure)
+	})
+	if err == nil {
+		c.Observe(call.Position)
+	}
+	return word, err
 }
 
 // Checkpoint returns a node's newest certificate, verified, and not behind the session. If neither the call nor
@@ -95,6 +99,8 @@ type Query struct {
 	LongCursor bool
 
 	pin *atomic.Pointer[pin] // see Pin
+	// beside is a further history that the pages must be of; see Handed and Spans.
+	beside *pin
 	// anyRoster takes a page from a node that is behind the session, though that may lack the events of a member that has just been succeeded.
 	anyRoster bool
 
@@ -182,7 +188,7 @@ func (c *Client) span(ctx context.Context, order *receipt.Trust, query Query, av
 	}
 	span := spanOf(page, first)
 	if query.pin != nil && span.Next > query.From {
-		if err := c.markPage(ctx, query, span); err != nil && ResultOf(err) != Refused && avoid == "" {
+		if err := c.markPage(ctx, query, era(order), span); err != nil && ResultOf(err) != Refused && avoid == "" {
 			return c.span(ctx, order, query, span.Node) // That node may just have failed.
 		} else if err != nil {
 			return nil, err

@@ -13,7 +13,16 @@ import (
 // also through stretches of the ledger in which the query selects nothing. A member's feed needs a majority to begin.
 func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
+		unpinned := query.pin == nil
 		query, avoid := c.Pin(query), ""
+		// CursorAt cannot tell readers apart whose queries are not pinned, so those keep to the history of the client's other readers.
+		// The mark that a node must prove stays the same until a page comes, so that one which lags can reach it.
+		keepInStep := func() {
+			if unpinned {
+				query.beside = c.readings.furthest(era(c.Order()))
+			}
+		}
+		keepInStep()
 		query.Wait = cmp.Or(query.Wait, time.Second)
 		for begun := false; ; {
 			var span *Span
@@ -24,6 +33,9 @@ func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error]
 			}
 			if err == nil {
 				span, err = c.entries(ctx, query, avoid)
+			}
+			if err == nil {
+				keepInStep()
 			}
 			switch {
 			case err != nil:

@@ -14,14 +14,14 @@ import (
 // one part of a proved entry that rests on a node's word.
 
 // Receipt returns the proof of one entry. The key that signed a write is one node's word, unless checkKey is set.
-func (r *Reader) Receipt(ctx context.Context, q network.Question, call protocol.Receipt, checkKey bool) (*protocol.Inclusion, *network.Failure) {
+func (r *Reader) Receipt(ctx context.Context, q network.Question, call protocol.Receipt, checkKey bool) (Word[*protocol.Inclusion], *network.Failure) {
 	q.Kind, q.Body = protocol.KindReceipt, protocol.JSON(call)
 	m := receiptMatter{r.Verifier, call.Position}
 	first, failure := hear(ctx, r.Network, q, m)
 	if failure == nil && checkKey && holdsNoKey(first.Answer.Entry) {
-		return Agreed(ctx, r.Network, q, m, first)
+		first.Answer, failure = Agreed(ctx, r.Network, q, m, first)
 	}
-	return first.Answer, failure
+	return first, failure
 }
 
 // receiptMatter is the proof of one entry, and the key that signed it.

@@ -83,22 +83,25 @@ func (r *Reader) resume(query client.Query) error {
 // checkGiven refuses to go on if events that have been handed out, by this run or an earlier one, may be void.
 func (r *Reader) checkGiven() (err error) {
 	if r.given != nil {
-		_, err = r.client.Resume(r.query, r.given.newest().cursor())
+		_, err = r.client.Resume(r.query, r.given.furthest().cursor())
 	}
 	return err
 }
 
-// proveGiven is checkGiven, and after a recovery also asks the new nodes whether those events lay on a fork that was given up.
+// proveGiven is checkGiven, and also holds the feed to the side of any fork on which those events lay. After a recovery
+// it asks the new nodes whether that side was given up.
 func (r *Reader) proveGiven(ctx context.Context) error {
-	now, _ := parsePlace(r.client.CursorAt(client.Query{Member: r.query.Member}))
-	if r.given == nil || r.given.newest().feed == now.feed {
+	if r.given == nil {
 		return nil
 	}
-	reached, err := r.client.Resume(r.query, r.given.newest().cursor())
-	if err != nil {
-		return err
+	reached, err := r.client.Resume(r.query, r.given.furthest().cursor())
+	if now, _ := parsePlace(r.client.CursorAt(client.Query{Member: r.query.Member})); err == nil && r.given.furthest().feed != now.feed {
+		err = r.client.CheckStart(ctx, reached)
 	}
-	return r.client.CheckStart(ctx, reached)
+	if err == nil {
+		r.query = r.query.Handed(reached)
+	}
+	return err
 }
 
 // awaitProof is proveGiven, which it repeats until the nodes answer.

@@ -47,6 +47,16 @@ func readGiven(file string) (g given, err error) {
 
 func (g given) newest() place { return g[len(g)-1] }
 
+// furthest returns the place that covers all the others. That is an earlier era's until the feed has passed it again.
+func (g given) furthest() (far place) {
+	for _, p := range g {
+		if p.last >= far.last {
+			far = p
+		}
+	}
+	return far
+}
+
 // reach returns the record once it covers a place on disk.
 func (g given) reach(path string, p place) (given, error) {
 	earlier := g
