@@ -97,6 +97,29 @@ func TestASequelCompletesThePacksLastRequest(t *testing.T) {
 	}
 }
 
+// Its name has the hash of the altered bytes, as from a faulty writer. It is pooled first.
+func TestAnAlteredSequelYieldsToASoundOne(t *testing.T) {
+	h := newCutHistory(t)
+	c := h.certificates[lastPacked-1]
+	for end, certificates := range map[uint64][]*entry.Certificate{c.Size: {c}, requestEnd: nil} {
+		altered, sound := h.packs(), h.packs()
+		_, data := h.addSequel(sound, end, certificates...)
+		path, _ := h.addSequel(altered, end, certificates...)
+		for at := len(data) - 1; at > 0; at -= 19 {
+			check(t, os.Remove(path), "")
+			wrong := flipBit(slices.Clone(data), at)
+			path = filepath.Join(filepath.Dir(path), fmt.Sprintf("%015d-%x", packsEnd, sha256.Sum256(wrong)))
+			check(t, os.WriteFile(path, wrong, 0o600), "")
+			plan, _, err := h.planFrom(t, altered, sound)
+			if err != nil {
+				t.Errorf("with byte %d of %d wrong: %v", at, len(data), err)
+			} else if plan.Base.Size != end || certificates != nil && plan.Base.Certified() != end {
+				t.Errorf("with byte %d of %d wrong, the base has %d of %d entries, and %d are certified", at, len(data), plan.Base.Size, end, plan.Base.Certified())
+			}
+		}
+	}
+}
+
 func TestReceiptsCompleteThePacksLastRequest(t *testing.T) {
 	h := newCutHistory(t)
 	if plan := h.mustKeepRequest(requestEnd, h.receiptAt(packsEnd+1), h.packs(), h.receiptAt(packsEnd)); callsUnproved(plan) {

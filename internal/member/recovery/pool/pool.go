@@ -41,6 +41,7 @@ type Pool struct {
 	counters []platform.Stamp // of each counter whose mark, or whose whole log, is among the Logs
 
 	fillers   []*Log // copies that only fill what the Logs lack: the entries of receipts, and most sequels of packs
+	sequels   []*Log // among the Logs and the fillers
 	states    []*Stored
 	snapshots []snapshot.Located // among the states
 	genesis   *governance.Genesis

@@ -30,8 +30,10 @@ func (p *Pool) addSequels(ctx context.Context, source *Source, from bucket.Sourc
 		log, certified := &Log{Source: source, First: s.First, End: s.End(), Settled: s.End(), reader: tail{s}}, len(s.Waypoints) > 0
 		if certified && (audit.OfReplacedOrder(s.Waypoints[0], p.trust) || p.isGivenUp(s.Waypoints[0])) {
 			continue
-		} else if certified && object.Position == files[0].Name.End {
-			log.Committed, log.Last = prefixOf(s.Waypoints[0]), prefixOf(s.Waypoints[0])
+		}
+		p.sequels = append(p.sequels, log)
+		if certified && object.Position == files[0].Name.End {
+			log.Committed, log.Last, log.Certificates = prefixOf(s.Waypoints[0]), prefixOf(s.Waypoints[0]), s.Waypoints
 			p.addLogs(log)
 		} else { // It shows no more to be committed than the packs do.
 			p.fillers = append(p.fillers, log)
@@ -50,5 +52,24 @@ func readSequel(ctx context.Context, object bucket.Supplement, from bucket.Sourc
 	if s.First != object.Position || slices.ContainsFunc(s.Waypoints, func(c *entry.Certificate) bool { return c == nil || c.Size != s.End() }) {
 		r.Failf("it does not begin where its name says, or end where its certificate does")
 	}
-	return s, r.Finish(fmt.Sprint("object ", object))
+	if err := r.Finish(fmt.Sprint("object ", object)); err != nil || len(s.Waypoints) == 0 {
+		return s, err
+	} else if _, err := s.Check(prefixOf(s.Waypoints[0]), nil); err != nil {
+		return nil, fmt.Errorf("object %v does not match its own certificate", object)
+	}
+	return s, nil
+}
+
+// WithSequels returns the runs that a log gives from a position on, one with each sequel that begins at its end.
+// Sequels may differ, and only a replay shows which is sound.
+func (p *Pool) WithSequels(log *Log, from uint64) (runs []*Run) {
+	for _, sequel := range p.sequels {
+		if sequel.First != log.End {
+			continue
+		}
+		if run := (&Run{First: from}); run.Extend(log, log.End) && run.Extend(sequel, sequel.End) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
