@@ -33,7 +33,8 @@
 // Inside a pack, entries are stored and checked in bundles of 32. About every 1,024 entries or 192 KiB, a bundle also
 // keeps a certificate, called a waypoint. A lagging node commits from one waypoint to the next.
 //
-// New entries first go into short packs: one each time a log file is freed, or within about 3 s on a quiet ledger.
+// New entries first go into short packs: one each time a log file is freed, or within about 3 s on a quiet ledger
+// once they take up a 32nd of a log file or complete a segment.
 // The ledger is divided into segments of 262,144 positions, and once a node holds a whole segment it merges that
 // segment's packs into one full pack. Merges run slowly and at random times, so that they do not delay the commits of
 // a majority at once. A merge waits, and says so in the log, until the disk has room for twice its files and 32 MiB

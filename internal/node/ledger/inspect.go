@@ -92,6 +92,8 @@ func (l *Ledger) settle() error {
 			l.unnamedSeen++
 		}
 		d.sizeSeen = d.size
+	} else if err := l.packWholeSegment(); err != nil {
+		return err
 	}
 	if err := l.failed(); err != nil || !l.archive.newHoles.Load() && l.unnamedSeen < unnamedInspections {
 		return err

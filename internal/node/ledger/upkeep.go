@@ -25,6 +25,16 @@ func (l *Ledger) keepUp() error {
 	return l.fail(err)
 }
 
+// packWholeSegment begins to pack the log if that completes a segment. On a quiet ledger no upkeep may be due for long,
+// and only a full pack goes to a bucket.
+func (l *Ledger) packWholeSegment() error {
+	_, size, _, _ := l.log.survey(l.bases.last.stretch.End())
+	if err := l.failed(); err != nil || l.archive.segmentOf(l.lastBundle(size)) <= l.archive.segmentOf(l.Archived()) {
+		return err
+	}
+	return l.fail(l.packBefore(size))
+}
+
 // lastBundle returns where the bundle begins that holds the last of size entries. A base keeps that
 // bundle's entries itself, so the window always has the last committed entry.
 func (l *Ledger) lastBundle(size uint64) uint64 {
