@@ -253,6 +253,26 @@ func TestEventsThatWereHandedOutHoldAFeedToTheirSide(t *testing.T) {
 	})
 }
 
+// The first order keeps all that was handed out, and the feed starts under it but reads nothing. The order that replaces it keeps less.
+func TestEventsThatWereHandedOutCountUntilTheFeedHasPassedThemAgain(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		s, dir, file := newSides(t), t.TempDir(), filepath.Join(t.TempDir(), "cursor")
+		var b bookkeeper
+		c := s.open(dir, client.Options{})
+		must(0, b.run(s, c, file, false))
+		s.grow(4)
+		_ = b.run(s, c, file, true)
+		_ = c.Close()
+		s.installBeside(dir, 14, 14)
+		c = s.open(dir, client.Options{})
+		must(feed.Open(t.Context(), c, client.Query{}, file))
+		_ = c.Close()
+		s.installBeside(dir, 10, 10)
+		c = s.open(dir, client.Options{})
+		s.mustEndRight(&b, func() error { return b.run(s, c, file, false) })
+	})
+}
+
 // Readers take pages from two gateways, and feeds run and die, while the nodes change sides and programs restart.
 func TestEveryReaderThatObeysEndsWithTheLedgersEvents(t *testing.T) {
 	for seed := range uint64(sideSeeds) {
