@@ -267,6 +267,7 @@ func TestEventsThatWereHandedOutCountUntilTheFeedHasPassedThemAgain(t *testing.T
 		c = s.open(dir, client.Options{})
 		must(feed.Open(t.Context(), c, client.Query{}, file))
 		_ = c.Close()
+		s.set.Number-- // Both orders end the first set.
 		s.installBeside(dir, 10, 10)
 		c = s.open(dir, client.Options{})
 		s.mustEndRight(&b, func() error { return b.run(s, c, file, false) })

@@ -275,6 +275,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A `credential_process` of one word, or with a quoted one, gave no keys](storage/credential-process-passed-over.md)
 - [Three faults that came with a ledger's age](storage/faults-of-age.md)
 - [A source could hold a join up for ever, or fill the joiner's disk](storage/source-trickles-or-floods.md)
+- [A full pack waited on a quiet ledger](storage/full-pack-waits-on-quiet-ledger.md)
 
 ## Disks
 
@@ -358,6 +359,9 @@ Plans and orders after a lost majority, and the history that those make void.
 - [A signer on the short side of a fork was told that the base held everything](recovery/rcv5-signers-session-on-fork-passes.md)
 - [A second recovery took its base from a void disk](recovery/rcv5-void-disk-with-other-voters-passes.md)
 - [A reader of the side of a fork that a recovery gave up was told too little](recovery/reader-of-dropped-fork-misled.md)
+- [One client mixed the marks of two sides of a fork](recovery/readers-share-marks.md)
+- [A feed forgot on which side of a fork it had handed out events](recovery/handed-out-events-cross-a-fork.md)
+- [An altered sequel won over a sound copy](recovery/altered-sequel-beats-sound.md)
 - [A plan stopped at a pack whose index had a damaged first page](recovery/sto5-plan-stops-at-bad-first-index-page.md)
 - [A feed that a recovery had stopped suggested a void position](recovery/feed-hints-at-void-position.md)
 - [A kept receipt deep in an uncertified tail was called void](recovery/kept-receipt-deep-in-tail.md)

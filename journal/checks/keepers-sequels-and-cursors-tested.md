@@ -1,7 +1,7 @@
 # Keepers, sequels and cursors, used as an operator would
 
 A model that had not written the code used the programs of 40db8a6f, with four voters as real processes on two cores. It found two ways for a feed's reader to miss an undo, and two lesser faults.
-No saved write was lost without a recovery that said so, and nothing halted. This page does not cover the fixes.
+No saved write was lost without a recovery that said so, and nothing halted. The fixes have their own pages: [marks](../bugs/recovery/readers-share-marks.md), [what was handed out](../bugs/recovery/handed-out-events-cross-a-fork.md), [sequels](../bugs/recovery/altered-sequel-beats-sound.md) and [packs](../bugs/storage/full-pack-waits-on-quiet-ledger.md).
 
 ## What broke
 

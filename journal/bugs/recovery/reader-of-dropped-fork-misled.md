@@ -47,7 +47,7 @@ A mark vouches for earlier pages only if they were of the same history. An hones
 | Thinning by whole octaves, as the trail does | With nine marks it left a gap from 1 to 24 in a ledger of 36. Dropping the mark that leaves the least ratio undoes at most 16 times the loss, over 100,000 cursors that are each made from the last. |
 
 **It costs** precision. The trail had 256 roots, and a cursor has nine. `TestTwoRecoveriesInARow` showed that at once: a stream was told to undo from 1,024 with a base of 2,174.
-So a client adds the finer marks of what it has itself read under one of the cursor's, and a cursor that is kept in a file has them all. Only a cursor that comes to a new client is coarse. A cursor in the middle of a page that reaches past the base is refused too, and its reader does that page again. `TestVoidEventsCountBeforeTheyAreMarked` therefore now reads as the events come, and not in one page.
+So a client adds the finer marks of [one of its own readers](readers-share-marks.md) that has had the cursor's newest, and a cursor that is kept in a file has them all. Only a cursor that comes to a new client is coarse. A cursor in the middle of a page that reaches past the base is refused too, and its reader does that page again. `TestVoidEventsCountBeforeTheyAreMarked` therefore now reads as the events come, and not in one page.
 
 **What remains is a limit** (`rootless-cursor-on-unpooled-fork`). A cursor of 0.5.0 is only a number. Where its profile has no root of the fork, and no copy of that side is pooled, nothing that exists tells its reader from one that lags after an ordinary loss.
 The only other answer is to have every such reader undo its whole book after any recovery. One page that is read with this release ends the case. The trail and the named fork stay, for those cursors and for sessions.
