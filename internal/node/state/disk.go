@@ -125,8 +125,11 @@ const (
 
 func (s *diskStore) write(rows iter.Seq[rowChange], at *progress) error {
 	defer s.batch.Reset()
+	s.warming.mutex.Lock()
+	defer s.warming.mutex.Unlock()
 	s.news = s.news[:0]
 	for row := range rows {
+		s.warming.passOver(row.key)
 		s.news = append(s.news, s.add(&row))
 	}
 	if err := s.rows.Write(&s.batch, at.stored()); err != nil {

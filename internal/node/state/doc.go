@@ -71,9 +71,10 @@
 // 512 bytes for each row that it wants, on average. Larger rows are read in order, when their write is applied. So
 // are those past the first 8,192 of one request, at the leader.
 //
-// cache_bytes is a limit, and a small state uses less. The cache is empty at a start, and it shrinks as the filters
-// grow. A reference, a history page or a finished document is cached only if it is read. A full cache lets go of those
-// first, and then of the rows written longest ago. Answers are the same with any size.
+// cache_bytes is a limit, and a small state uses less. A start fills the cache with the rows that changed last, until
+// the first write comes, and it shrinks as the filters grow. A reference, a history page or a finished document is
+// cached only if it is read. A full cache lets go of those first, and then of the rows written longest ago. Answers are
+// the same with any size.
 //
 // A read never delays a commit.
 //

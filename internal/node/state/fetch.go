@@ -92,6 +92,9 @@ func (m *Machine) fetch(f *fetchedRows) {
 	if clear(f.slots); len(f.rows) == 0 {
 		return
 	}
+	if s, onDisk := m.store.(*diskStore); onDisk {
+		s.warming.giveWay()
+	}
 	stored := hold(&m.trailer.stored)
 	f.since, f.room = stored.end, fetchBytesPerRow*len(f.rows)
 	f.touchBuckets()

@@ -26,6 +26,52 @@ func (c *chain) eachBill(member string, write func(number int) entry.Write) {
 	c.settle(false)
 }
 
+// restarted returns a chain whose bills are in files, and not in its cache.
+func restarted(t *testing.T) (*chain, *diskStore) {
+	disk := vfs.NewMem()
+	c := newChain(t, disk)
+	c.eachBill("shipper1", func(number int) entry.Write { return issue(number, "bank1") })
+	check(t, c.Close())
+	c = c.resume(must(Open(configOn(disk, c.people))))
+	t.Cleanup(func() { _ = c.Close() })
+	return c, c.store.(*diskStore)
+}
+
+func TestAWarmedCacheSparesTheFirstWritesTheirReads(t *testing.T) {
+	c, s := restarted(t)
+	c.Warm()
+	s.warming.done.Wait()
+	before := c.StoreStats().Reads
+	c.eachBill("bank1", func(number int) entry.Write { return transfer(number, 1, "bank2") })
+	if reads := c.StoreStats().Reads - before; reads > warmBills/10 {
+		t.Errorf("%d transfers took %d reads", warmBills, reads)
+	}
+	c.checkAgainstTwin()
+}
+
+func TestTheFirstWriteEndsTheFillingOfTheCache(t *testing.T) {
+	c, s := restarted(t)
+	c.save("bank1", transfer(0, 1, "bank2"))
+	check(t, s.fillCache())
+	if row, _ := s.cache.Get(trade.BillKey(issue(1, "").Document)); row != nil {
+		t.Error("the cache is filled while the cores are needed")
+	}
+}
+
+func TestWarmingBringsBackNoRowThatHasChangedSinceItBegan(t *testing.T) {
+	c, s := restarted(t)
+	view := must(s.beginWarming())
+	defer view.Close()
+	c.eachBill("bank1", func(number int) entry.Write { return transfer(number, 1, "bank2") })
+	check(t, s.warmRange(view, wantedByWrites[0]))
+	for number := range warmBills {
+		key := trade.Key(trade.KindBill, issue(number, "").Document)
+		if history := must(trade.DecodeHistory(trade.KindBill, must(s.get(key)))); history.Version != 2 {
+			t.Fatalf("bill %d is at version %d", number, history.Version)
+		}
+	}
+}
+
 // cachingFS counts the reads of tables that a page cache would have to pass on to the disk.
 type cachingFS struct {
 	vfs.FS
@@ -85,6 +131,7 @@ func TestAFewReadsAtTheStartSpareABacklogAllOfItsOwn(t *testing.T) {
 	c = c.resume(must(Open(configOn(fs, c.people))))
 	defer c.Close()
 	s := c.store.(*diskStore)
+	s.cache.Shrink(0) // as a large ledger's cannot be filled in time
 	atStart := fs.missesOf(func() {
 		c.Warm()
 		s.warming.done.Wait()
@@ -94,7 +141,7 @@ func TestAFewReadsAtTheStartSpareABacklogAllOfItsOwn(t *testing.T) {
 			must(s.get(trade.BillKey(issue(number, "").Document)))
 		}
 	})
-	if atStart > 8 || inBacklog > 0 {
+	if atStart > 20 || inBacklog > 0 {
 		t.Errorf("the start took %d reads of the disk, and %d bills then took %d", atStart, warmBills, inBacklog)
 	}
 	c.eachBill("bank1", func(number int) entry.Write { return transfer(number, 1, "bank2") })

@@ -44,10 +44,7 @@ type stretch struct{ first, end int }
 // stretchesOf returns the pages that can hold the keys of some ranges, from a key on.
 func (t *table) stretchesOf(spans []Range, from []byte) (stretches []stretch) {
 	for _, span := range spans {
-		if bytes.Compare(from, span.Start) > 0 {
-			span.Start = from
-		}
-		if bytes.Compare(span.Start, span.End) < 0 && bytes.Compare(span.Start, t.last) <= 0 && bytes.Compare(t.first, span.End) < 0 {
+		if span, some := (Range{Start: from}).Within(span); some && bytes.Compare(span.Start, t.last) <= 0 && bytes.Compare(t.first, span.End) < 0 {
 			first, _ := t.separators.find(span.Start)
 			last, pages := t.separators.find(span.End)
 			stretches = append(stretches, stretch{first, min(last+pages, t.pages)})
