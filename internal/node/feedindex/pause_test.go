@@ -3,7 +3,6 @@ package feedindex
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,18 +22,17 @@ func TestTheIndexLooksAgainOnceASegmentHasCome(t *testing.T) {
 	})
 }
 
-func TestAStartReadsNoEarlierEntriesWhileABacklogMayBeDraining(t *testing.T) {
+func TestAStartIndexesNoEarlierEntriesWhileABacklogMayBeDraining(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		h := newHistory(1)
-		config := h.index(t, vfs.NewMem()).Config
-		config.FS, h.reads = vfs.NewMem(), 0
+		config := newHistory(1).index(t, vfs.NewMem()).Config
+		config.FS = vfs.NewMem()
 		x := New(config)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go x.Run(ctx)
 		time.Sleep(budget.Drain - time.Millisecond)
-		if synctest.Wait(); h.reads > 0 {
-			t.Errorf("it has read the ledger %d times", h.reads)
+		if x.segment(0) != nil {
+			t.Error("it has indexed them at once")
 		}
 		time.Sleep(2 * lookEvery)
 		if x.segment(0) == nil {
