@@ -644,6 +644,7 @@ Bills, credits, documents and bulk issue.
 - [The printed repeat of a sealed write had no reference](trade/sealed-repeat-had-no-reference.md)
 - [A recovery let rivals read a number, or its next issue](trade/recovery-opened-sealed-bills.md)
 - [An offline approval granted a bill to a stolen key](trade/draft-granted-to-a-stolen-key.md)
+- [An issuer that had just sealed waited for its whole feed](trade/issues-waited-for-the-book.md)
 - [A dry run passed what could not be sealed, and two hints misled](trade/sealed-dry-run-and-hints.md)
 - [The check for twins could tell a rival's node a sealed number](trade/a-twin-check-told-rivals-the-number.md)
 - [Reviewing a presentation stopped the nodes of an upgraded ledger](trade/a-review-of-old-filings-stopped-nodes.md)

@@ -25,7 +25,7 @@ Afterwards all that was open is finished, the leader is killed, and all nodes re
 Once an issuer with clear documents seals, a call by number must rule out a clear twin, and so waits for the profile's book. The carrier of run 1 had about 148,000 bills, and that of run 4 had 54,000.
 
 The first guess was to run `search` before `member seal`. Run 4 showed that this is not enough, since a new seed makes the book fill anew. A number secret does not.
-So the changelog now has this order: `member seal --only-read`, `search`, and `member seal --new-number-secret`. A member that runs a plain `member seal` still meets the wait.
+So the changelog now has this order: `member seal --only-read`, `search`, and `member seal --new-number-secret`. A member that ran a plain `member seal` still met the wait, [which has since been mended for most issues](../bugs/trade/issues-waited-for-the-book.md).
 
 A running client looks for new seeds four times a second. Until it finds them, its `old-seeds` tells the user to fetch seeds that the profile already has. That stays as it is.
 

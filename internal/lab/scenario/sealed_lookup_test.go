@@ -73,6 +73,25 @@ func TestAWriteFindsANewBillWithoutFillingTheBook(t *testing.T) {
 	transfer("shipper1/CLEAR-PAST")
 }
 
+// An issuer's feed may take minutes to read, and its issues must not wait for that.
+func TestAnIssuerThatHasJustSealedNeedsNoBook(t *testing.T) {
+	d := newSealedDesk(t)
+	const issue = "credit issue --beneficiary bank2 --expiry 2999-01-01"
+	d.script("bank1 0 " + issue + " --file a --number OLD")
+	d.seal("bank1", "bank2")
+	isFilled := func() bool { return d.holds(filepath.Join(d.Profile("bank1"), "book"), "bank1/OLD") }
+	d.script("bank1 0 " + issue + " --file b --number NEW")
+	d.script("bank1 1 " + issue + " --file b --number OLD")
+	d.equal("the book has been filled", isFilled(), false)
+
+	for _, node := range must(d.client("bank1").Roster(t.Context(), client.Read{})).NodesOf("bank1") {
+		must(0, d.Kill(node.Name))
+	}
+	d.script("bank1 1 " + issue + " --file c --number OLD")
+	d.equal("the book has been filled without its own node", isFilled(), true)
+	d.equal("the new credit is sealed", trade.IsSealed(d.sealedID("bank2", "credit", "bank1/NEW")), true)
+}
+
 func TestAClientThatHasSoughtANumberLearnsOfLaterGrantsUnasked(t *testing.T) {
 	d := newSealedDesk(t, "shipper1", "bank1", "bank2")
 	d.script("shipper1 0 bill issue --file a --number FIRST --holder bank1 --blank")
