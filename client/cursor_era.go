@@ -167,7 +167,7 @@ func (c *Client) newestKept(ctx context.Context, v placeVerdict) (size uint64, f
 		if lacks, err := c.historyLacks(ctx, seen); !lacks {
 			return seen.Size, forked, err
 		}
-		forked = forked || seen.Size <= v.base.Certified()
+		forked = forked || v.base.Size > 0 && seen.Size <= v.base.Certified() // An era that was replaced has no base.
 	}
 	return 1, forked, nil
 }

@@ -274,6 +274,26 @@ func TestEventsThatWereHandedOutCountUntilTheFeedHasPassedThemAgain(t *testing.T
 	})
 }
 
+// A recovery from an old copy runs for a moment. Then a survivor turns up, whose log is longer than all that the reader has read.
+func TestAReaderOfAReplacedRecoveryIsToldWhatToUndo(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		s, dir := newSides(t), t.TempDir()
+		s.grow(12)
+		s.flip()
+		s.installBeside(dir, s.tree.Size(), s.tree.Size())
+		s.grow(3)
+		var b bookkeeper
+		c := s.open(dir, client.Options{})
+		must(0, b.page(c, 100, 100))
+		_ = c.Close()
+		s.flip()
+		s.set.Number-- // Both orders end the first set.
+		s.installBeside(dir, s.tree.Size(), s.tree.Size())
+		c = s.open(dir, client.Options{})
+		s.mustEndRight(&b, func() error { return b.page(c, 100, 100) })
+	})
+}
+
 // Readers take pages from two gateways, and feeds run and die, while the nodes change sides and programs restart.
 func TestEveryReaderThatObeysEndsWithTheLedgersEvents(t *testing.T) {
 	for seed := range uint64(sideSeeds) {

@@ -16,3 +16,6 @@ See [the account of the cursors](sdk4-cursor-misses-void-beside-tail.md).
 **Tests.** `TestAProfileIsToldOfWhatAReplacedOrderHadGivenIt` and `TestJudge`. They call new functions, so the old behaviour is shown only by the script of this name.
 
 **Cost.** One more file in the profile.
+
+**It came back as a crash.** Once cursors had roots, the client looked for them in the present history even where their era had been replaced. Such an era has no base, and the client read its first checkpoint.
+The old script found that before the release. `TestAReaderOfAReplacedRecoveryIsToldWhatToUndo` now has the case.
