@@ -73,6 +73,7 @@ type tuning struct {
 	youngFanIn   int // runs of a tier that are merged at once
 	archiveFanIn int
 	mergeRate    int64         // bytes a second that one merge writes at first, or 0 for any
+	mergeCores   int           // the most that one merge takes; each needs about 30 MB
 	mergeDelay   time.Duration // after a start, so that the replay and a backlog go first
 	cachedBytes  uint64        // a store up to this size is read through the page cache
 	byHand       bool          // flushes run inside Write, and the test runs the merges
@@ -80,7 +81,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
-	flushGap: time.Second, mergeRate: 16 << 20, mergeDelay: budget.Drain, cachedBytes: 1 << 30,
+	flushGap: time.Second, mergeRate: 16 << 20, mergeCores: 8, mergeDelay: budget.Drain, cachedBytes: 1 << 30,
 }
 
 func (c Config) withDefaults() Config {

@@ -1,12 +1,14 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// A merge goes in steps of about one table. Each step takes a range of keys from its inputs, gives it to the runs that
+// A merge goes in steps of about one table, or a few for each core that it has. Each step takes a range of keys from its inputs, gives it to the runs that
 // it is growing, and commits that. So a restart loses one step at most, and a merge needs little room of its own.
 
 // mergedTiers are those whose runs start a merge into the next. Each has a goroutine, which alone changes the inputs and
@@ -72,12 +74,11 @@ func (s *Store) mergeStep(tier int) (bool, error) {
 	if m.inputs == nil {
 		return false, nil
 	}
-	p := &pace{ctx: s.ctx, bytesPerSecond: s.mergeRate(tier, len(v.settled(tier)))}
-	m.kept, m.archived = writer{folder: s.folder, tier: m.into, pace: p}, writer{folder: s.folder, tier: archiveTier, pace: p}
+	runs := len(v.settled(tier))
+	m.divide(s.mergeCores(tier, runs), s.mergeRate(tier, runs))
 	e, err := m.step()
 	if err != nil {
-		m.kept.abort()
-		m.archived.abort()
+		m.abort()
 		return false, s.fail(fmt.Errorf("merging rows in %s: %w", s.Dir, err))
 	}
 	return true, s.commit(e)
@@ -94,32 +95,42 @@ func (s *Store) mergeRate(tier, runs int) int64 {
 	return s.tuning.mergeRate * int64(4+late+late*late) / 4
 }
 
+// mergeCores returns how many cores the merge of a tier that has so many runs may take. A merge that is no longer held back, and
+// still falls behind, gets more with each run, since writes will soon wait for it. See journal/decisions/an-audit-that-keeps-its-rate.md.
+func (s *Store) mergeCores(tier, runs int) int {
+	if tier >= baseTier {
+		return 1
+	}
+	return max(1, min(runs-2*s.fanIn(tier), s.tuning.mergeCores, runtime.GOMAXPROCS(0)))
+}
+
 // merge is one step.
 type merge struct {
 	*version
-	inputs         []*run
-	into           int
-	kept, archived writer
-	next           []byte // the key at which the next step begins, or nil if this is the last
+	inputs []*run
+	into   int
+	pieces []*piece // in the order of their keys
 }
 
 func (m *merge) step() (edit, error) {
-	if err := m.copyRows(); err != nil {
+	var working errgroup.Group
+	if m.store.tuning.byHand {
+		working.SetLimit(1)
+	}
+	for _, p := range m.pieces {
+		working.Go(p.write)
+	}
+	if err := working.Wait(); err != nil {
 		return edit{}, err
 	}
-	kept, err := m.store.finish(&m.kept, m.direct())
-	if err != nil {
-		return edit{}, err
-	}
-	archived, err := m.store.finish(&m.archived, m.direct())
-	if err != nil {
-		closeAll(kept)
-		return edit{}, err
+	var kept, archived []*table
+	for _, p := range m.pieces {
+		kept, archived = append(kept, p.keptTables...), append(archived, p.archivedTables...)
 	}
 	e := edit{replaced: map[*run]*run{}}
 	for _, r := range m.inputs {
-		if e.replaced[r] = nil; m.next != nil {
-			e.replaced[r] = newRun(runState{tier: r.tier, from: m.next}, slices.Clone(r.tables[r.search(m.next):]))
+		if e.replaced[r] = nil; m.next() != nil {
+			e.replaced[r] = newRun(runState{tier: r.tier, from: m.next()}, slices.Clone(r.tables[r.search(m.next()):]))
 		}
 	}
 	if m.grow(&e, m.into, kept); m.into == baseTier {
@@ -128,37 +139,25 @@ func (m *merge) step() (edit, error) {
 	return e, nil
 }
 
+// next returns the key at which the next step begins, or nil if this is the last.
+func (m *merge) next() []byte { return m.pieces[len(m.pieces)-1].span.End }
+
+func (m *merge) abort() {
+	for _, p := range m.pieces {
+		closeAll(slices.Concat(p.keptTables, p.archivedTables))
+		p.kept.abort()
+		p.archived.abort()
+	}
+}
+
 // grow adds tables to the growing run of a tier, or begins one.
 func (m *merge) grow(e *edit, tier int, tables []*table) {
-	state := runState{tier: tier, growing: m.next != nil}
+	state := runState{tier: tier, growing: m.next() != nil}
 	if i := slices.IndexFunc(m.runs, func(r *run) bool { return r.tier == tier && r.growing }); i >= 0 {
 		e.replaced[m.runs[i]] = newRun(state, slices.Concat(m.runs[i].tables, tables))
 	} else if len(tables) > 0 {
 		e.added = append(e.added, newRun(state, tables))
 	}
-}
-
-func (m *merge) copyRows() error {
-	s := m.store
-	rows := walker{direct: m.direct()}
-	defer rows.close()
-	for _, r := range m.inputs {
-		rows.addRun(r, anyTable)
-	}
-	older := m.runs[slices.Index(m.runs, m.inputs[len(m.inputs)-1])+1:]
-	return rows.walk(func(r *row) bool {
-		switch {
-		case m.kept.full() || m.archived.full():
-			m.next = bytes.Clone(r.key)
-			return false
-		case r.deleted && (m.into >= baseTier || rows.hides()) && !s.mayHold(older, r.key):
-		case m.into == baseTier && !s.isIndex(r.key) && (r.deleted || s.IsFinal(r.key, r.value)):
-			m.archived.add(r)
-		default:
-			m.kept.add(r)
-		}
-		return m.kept.err == nil && m.archived.err == nil
-	})
 }
 
 // mayHold tells, without a read, whether any of some runs may have a row with this key. If none has, its deletion has
