@@ -67,6 +67,12 @@ func (f *tableFile) close() {
 	f.native.close()
 }
 
+func (o *openFiles) isFull() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.list)+o.opening >= o.limit
+}
+
 // makeRoom closes files that have lain unused, and keeps the room for one call of add.
 func (o *openFiles) makeRoom(withinLimit bool) bool {
 	var unused []*tableFile

@@ -16,11 +16,22 @@ func openNative(path string, fd uintptr) nativeFile {
 	if fd == vfs.InvalidFd {
 		return nativeFile{-1, -1}
 	}
+	return nativeFile{int(fd), openDirect(path)}
+}
+
+func openDirect(path string) int {
 	direct, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 	if err != nil { // not every file system can
-		direct = -1
+		return -1
 	}
-	return nativeFile{int(fd), direct}
+	return direct
+}
+
+// readOnce is readDirect for a file that is not open, and is not to stay so.
+func readOnce(path string, into []byte, offset int64) error {
+	f := nativeFile{-1, openDirect(path)}
+	defer f.close()
+	return f.readDirect(into, offset)
 }
 
 func (f nativeFile) close() {

@@ -14,6 +14,8 @@ func free([]byte) {}
 // nativeFile has no use here: all reads take the portable way.
 type nativeFile struct{}
 
+func readOnce(string, []byte, int64) error { return errors.ErrUnsupported }
+
 func openNative(string, uintptr) nativeFile { return nativeFile{} }
 
 func (nativeFile) close() {}

@@ -25,38 +25,60 @@ type table struct {
 // openTable reads a table's summary, with or without the filter.
 func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, error) {
 	t := &table{tableInfo: info, path: f.path(tableName(info.id)), files: &f.files}
-	file, err := t.open(false) // A missing table is not one whose summary is damaged.
-	if err != nil {
-		return nil, err
-	}
 	size := info.separatorBytes
 	if filtered = filtered && info.filterBytes > 0; filtered {
 		size = info.summaryBytes()
 	}
-	if t.summary, err = allocate(tier, roundUp(size, pageBytes)); err == nil {
-		t.separators, t.filter, err = t.readSummary(t.summary, filtered)
-		if f.ReadOnly && errors.Is(err, ErrDamaged) { // Such a store is opened for whatever rows it still has.
-			t.filter = filter{}
-			t.separators, err = t.rebuildSeparators()
-		}
+	var err error
+	if t.summary, err = allocate(tier, roundUp(size, pageBytes)); err == nil && !t.peekSummary(filtered) {
+		err = t.loadSummary(filtered, f.ReadOnly)
 	}
-	if file.release(); err != nil {
+	if err != nil {
 		t.close()
 		return nil, err
 	}
 	return t, nil
 }
 
-func (t *table) readSummary(into []byte, filtered bool) (separators separators, filter filter, err error) {
-	if err := t.readPages(into, t.pages, true); err != nil {
-		return separators, filter, err
+// peekSummary is for a table whose file could not stay open anyway, as most of an old store's at a start. It takes three calls of
+// the system, where to open the file for readers takes fifteen. It leaves any failure for loadSummary to meet.
+func (t *table) peekSummary(filtered bool) bool {
+	if !disk.NativeFiles(t.files.fs) || !t.files.isFull() || readOnce(t.path, t.summary, int64(t.pages)*pageBytes) != nil {
+		return false
 	}
-	b, ok := disk.Unseal(into[:t.separatorBytes], t.place(t.pages))
+	var err error
+	t.separators, t.filter, err = t.parseSummary(t.summary, filtered)
+	return err == nil
+}
+
+func (t *table) loadSummary(filtered, readOnly bool) error {
+	file, err := t.open(false) // A missing table is not one whose summary is damaged.
+	if err != nil {
+		return err
+	}
+	defer file.release()
+	t.separators, t.filter, err = t.readSummary(t.summary, filtered)
+	if readOnly && errors.Is(err, ErrDamaged) { // Such a store is opened for whatever rows it still has.
+		t.filter = filter{}
+		t.separators, err = t.rebuildSeparators()
+	}
+	return err
+}
+
+func (t *table) readSummary(into []byte, filtered bool) (separators, filter, error) {
+	if err := t.readPages(into, t.pages, true); err != nil {
+		return separators{}, filter{}, err
+	}
+	return t.parseSummary(into, filtered)
+}
+
+func (t *table) parseSummary(summary []byte, filtered bool) (separators separators, filter filter, err error) {
+	b, ok := disk.Unseal(summary[:t.separatorBytes], t.place(t.pages))
 	if ok {
 		separators, ok = parseSeparators(b)
 	}
 	if ok && filtered {
-		if b, ok = disk.Unseal(into[t.filterOffset():t.summaryBytes()], t.place(t.pages+1)); ok {
+		if b, ok = disk.Unseal(summary[t.filterOffset():t.summaryBytes()], t.place(t.pages+1)); ok {
 			filter, ok = parseFilter(b)
 		}
 	}
