@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/pack"
 )
@@ -14,14 +16,19 @@ import (
 
 // load finds the archive's files at a start. The base has given its size, its holes and the outline's beginning.
 func (a *archive) load(b *base, ledgerDir string) error {
-	if err := errors.Join(disk.SyncDir(a.fs, a.dir), a.loadRoots(a.fs.PathJoin(ledgerDir, rootsName))); err != nil {
+	if err := disk.SyncDir(a.fs, a.dir); err != nil {
 		return err
 	}
-	names, err := a.names()
-	if err != nil {
+	var proving errgroup.Group
+	proving.Go(func() error { return a.loadRoots(a.fs.PathJoin(ledgerDir, rootsName)) })
+	if !disk.NativeFiles(a.fs) { // An injected file system sees the same order at each start.
+		_ = proving.Wait()
+	}
+	seen, err := a.sight()
+	if err := errors.Join(proving.Wait(), err); err != nil {
 		return err
 	}
-	added, err := a.noticeChanges(nil, a.admitUnchanged(names))
+	added, err := a.noticeChanges(nil, a.admitUnchanged(seen))
 	if err == nil {
 		err = a.migrate(b, ledgerDir, added)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"tidewater.example/tidewater/entry"
@@ -88,25 +89,63 @@ func (a *archive) reopen(f *file) (info fs.FileInfo, unchanged bool) {
 	return info, err == nil && info.Size() == f.size && info.ModTime().Equal(f.modified) && !f.suspect.Load()
 }
 
-// admitUnchanged serves, at a start, the packs that have their fingerprints. It returns the other names.
-func (a *archive) admitUnchanged(names []string) (others []string) {
-	if a.segments() <= alwaysRead {
-		return names
+// sighting is a name in the archive's folder at a start. It has a file if that is an old pack, and in no hole.
+type sighting struct {
+	name string
+	file *file
+	info fs.FileInfo
+}
+
+// sight lists the folder, and looks up the old packs in it. It needs no hashes.
+func (a *archive) sight() ([]sighting, error) {
+	names, err := a.names()
+	seen := make([]sighting, len(names))
+	for i, name := range names {
+		seen[i].name = name
 	}
-	prints, _ := disk.ReadFile(a.fs, a.fittedPath()) // Without them it reads every pack.
-	unchanged := make([]*file, len(names))
-	var looking sync.WaitGroup
-	for first := range statsAtOnce {
-		looking.Go(func() {
-			for i := first; i < len(names); i += statsAtOnce {
-				unchanged[i] = a.ifUnchanged(names[i], prints)
+	a.withEachSighting(seen, func(s *sighting) {
+		if f := a.parseName(s.name); f != nil && a.isOldPack(f) && len(a.holes.within(f.span)) == 0 {
+			if info, err := a.fs.Stat(f.path); err == nil {
+				s.file, s.info = f, info
+			}
+		}
+	})
+	return seen, err
+}
+
+func (a *archive) hasOldPacks() bool { return a.segments() > alwaysRead }
+
+// withEachSighting works on all of them side by side, unless none can be of an old pack.
+func (a *archive) withEachSighting(seen []sighting, work func(*sighting)) {
+	if !a.hasOldPacks() {
+		return
+	}
+	var working sync.WaitGroup
+	for some := range slices.Chunk(seen, len(seen)/statsAtOnce+1) {
+		working.Go(func() {
+			for i := range some {
+				work(&some[i])
 			}
 		})
 	}
-	looking.Wait()
-	for i, f := range unchanged {
-		if f == nil {
-			others = append(others, names[i])
+	working.Wait()
+}
+
+// admitUnchanged serves, at a start, the packs that have their fingerprints. It returns the other names.
+func (a *archive) admitUnchanged(seen []sighting) (others []string) {
+	var prints []byte
+	if a.hasOldPacks() {
+		prints, _ = disk.ReadFile(a.fs, a.fittedPath()) // Without them it reads every pack.
+	}
+	a.withEachSighting(seen, func(s *sighting) {
+		if s.file != nil {
+			a.serveIfUnchanged(s.file, s.info, prints)
+		}
+	})
+	a.catalog.named, a.catalog.bySegment = make(map[string]*file, len(seen)), make(map[uint64][]*file, len(seen))
+	for _, s := range seen {
+		if f := s.file; f == nil || !f.served.Load() {
+			others = append(others, s.name)
 		} else {
 			a.change(a.segmentOf(f.span.First), func() { a.enter(f) })
 		}
@@ -114,25 +153,18 @@ func (a *archive) admitUnchanged(names []string) (others []string) {
 	return others
 }
 
-// ifUnchanged returns a served file, or nil.
-func (a *archive) ifUnchanged(name string, prints []byte) *file {
-	f := a.parseName(name)
-	if f == nil || !a.isOldPack(f) || len(a.holes.within(f.span)) > 0 {
-		return nil
-	}
+func (a *archive) serveIfUnchanged(f *file, info fs.FileInfo, prints []byte) {
 	_, proved := a.outline.get(pack.Subtree{Level: a.segmentHeight, Index: a.segmentOf(f.span.First)})
 	root, unknown := merkle.Root(a, f.span.End)
-	info, err := a.fs.Stat(f.path)
-	if !proved || unknown != nil || err != nil {
-		return nil
+	if !proved || unknown != nil {
+		return
 	}
-	sum := fingerprintOf(name, root, info)
+	sum := fingerprintOf(f.name, root, info)
 	if !bytes.HasPrefix(prints[min(fingerprintOffset(a.segmentOf(f.span.First)), int64(len(prints))):], sum[:]) {
-		return nil
+		return
 	}
 	f.size, f.modified = info.Size(), info.ModTime()
 	f.form.(*packForm).summary.Store(&summary{root: root})
 	f.served.Store(true)
 	f.noted.Store(true)
-	return f
 }
