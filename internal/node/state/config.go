@@ -22,6 +22,7 @@ type Config struct {
 	Genesis *governance.Genesis
 	// CacheBytes is the memory for the store's filters, and for rows in what those leave. 0 means DefaultCacheBytes.
 	CacheBytes int64
+	Bulk       bool         // as in package store; not for a node
 	Log        *slog.Logger // may be nil
 }
 
@@ -73,7 +74,7 @@ func (c Config) path(names ...string) string {
 func (c Config) storeIn(dir string) rowstore.Config {
 	return rowstore.Config{
 		FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 8 * 7,
-		OpenTables: min(rowstore.DefaultOpenTables, daemon.FileLimit()/8),
+		OpenTables: min(rowstore.DefaultOpenTables, daemon.FileLimit()/8), Bulk: c.Bulk,
 	}
 }
 

@@ -56,6 +56,10 @@ type Config struct {
 	OpenTables int
 	// ReadOnly opens only the manifest's tables, and merges and removes nothing. The store must exist, and get no Write.
 	ReadOnly bool
+	// Bulk is for a program that writes as fast as it can from start to end, and has no commits that wait for the same disk.
+	// Merges are then not paced, and a large base is rewritten an eighth as often. An audit gains more from that the larger its ledger is,
+	// but a node's commits would wait longer. See journal/decisions/an-audit-that-keeps-its-rate.md.
+	Bulk bool
 	// OnFailure, unless nil, is told once if writing to disk or merging fails. It must not call the store.
 	// From then on Write, Flush and Pin return that error.
 	OnFailure func(error)

@@ -89,7 +89,7 @@ func (s *Store) mergeStep(tier int) (bool, error) {
 // Each of those runs costs every look-up a probe.
 func (s *Store) mergeRate(tier, runs int) int64 {
 	late := max(0, runs-s.fanIn(tier))
-	if tier != oldestTier && late >= s.fanIn(tier) {
+	if s.Bulk || tier != oldestTier && late >= s.fanIn(tier) {
 		return 0
 	}
 	return s.tuning.mergeRate * int64(4+late+late*late) / 4

@@ -122,7 +122,7 @@ func (s *Store) flush(m *memtable) error {
 	e := edit{flushed: m, inRush: m.at.Size >= older.at.Size+rushFactor*s.flushEvery/2}
 	if len(tables) > 0 {
 		e.added = []*run{{tables: tables}}
-		if e.inRush && s.merging[0].TryLock() {
+		if e.inRush && !older.needsLargerRuns() && s.merging[0].TryLock() {
 			defer s.merging[0].Unlock()
 			s.mutex.RLock()
 			e.skipFirstTier(s.current.settled(0))
@@ -164,6 +164,20 @@ func (s *Store) writeChanges(w *writer, c changes, older []*run) {
 	for i := range pastIndex {
 		add(&pastIndex[i])
 	}
+}
+
+// needsLargerRuns tells whether the flushes of a rush should go through tier 0 after all, which makes the runs of tier 2 eight times
+// as large. That pays once rewriting the base costs more than another merge of every row, and if there is room for those runs' filters.
+func (v *version) needsLargerRuns() bool {
+	const leastBase, leastFilters = 192, 128 // times the bytes of a flush
+	var base uint64
+	for _, r := range v.runs {
+		if r.tier == baseTier {
+			base += r.diskBytes
+		}
+	}
+	s, flush := v.store, uint64(v.store.tuning.flushBytes)
+	return s.Bulk && base >= leastBase*flush && uint64(s.FilterBytes) >= leastFilters*flush
 }
 
 // skipFirstTier makes the run of a flush, and all runs in tier 0, runs of tier 1. A flush in a rush is about as large as
