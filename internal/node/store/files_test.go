@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,6 +92,30 @@ func TestAStoreKeepsFewOfItsTablesOpen(t *testing.T) {
 	must(t, errors.Join(s.Scrub(t.Context(), 0), s.Close()))
 	if fs.most > config.OpenTables+2*tablesAtOnce || fs.open != 0 {
 		t.Errorf("up to %d files were open, and %d still are", fs.most, fs.open)
+	}
+}
+
+func TestAStartChecksTheTablesThatItCannotKeepOpen(t *testing.T) {
+	config := testConfig(nil)
+	config.Dir = t.TempDir()
+	keys := joined(t, config, 3*tablesAtOnce)
+	s := open(t, config)
+	for _, key := range keys {
+		if value, err := s.Get(key); err != nil || string(value) != "1" {
+			t.Fatalf("%s is %q: %v", key, value, err)
+		}
+	}
+	last := s.current.runs[0].tables[len(keys)-1].path
+	must(t, s.Close())
+	for _, harm := range []func() error{
+		func() error { return os.WriteFile(last, make([]byte, 2*pageBytes), 0o600) },
+		func() error { return os.Truncate(last, pageBytes) },
+		func() error { return os.Remove(last) },
+	} {
+		must(t, harm())
+		if _, err := Open(config); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("opening gave %v", err)
+		}
 	}
 }
 

@@ -80,3 +80,33 @@ func TestRunsKeepTheirOrderWhenFlushesSkipATier(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+func TestOnlyABulkStoreWithALargeBaseKeepsTheFirstTierInARush(t *testing.T) {
+	for _, c := range []struct {
+		bulk        bool
+		rows        int
+		filterBytes int64
+		tier        int
+	}{{true, 1000, 1 << 20, 0}, {false, 1000, 1 << 20, 1}, {true, 100, 1 << 20, 1}, {true, 1000, 1 << 16, 1}} {
+		config := testConfig(vfs.NewMem())
+		config.Bulk, config.FilterBytes, config.IsFinal, config.tuning.flushBytes = c.bulk, c.filterBytes, nil, pageBytes
+		config.tuning.tableKeys, config.tuning.tablePages = 1<<20, 1<<10
+		s, size := open(t, config), uint64(0)
+		write := func(rows int, entries uint64) {
+			var b Batch
+			for i := range rows {
+				b.Set(scatteredKey(i), make([]byte, 1000))
+			}
+			size += entries
+			must(t, s.Write(&b, progressAt(size)))
+			must(t, s.Flush())
+		}
+		for write(c.rows, 1); len(s.current.settled(baseTier)) == 0; settle(t, s) {
+			write(1, 1)
+		}
+		if write(1, rushFactor*config.tuning.flushEntries); s.current.runs[0].tier != c.tier {
+			t.Errorf("%+v: the flush went to tier %d", c, s.current.runs[0].tier)
+		}
+		must(t, s.Close())
+	}
+}
