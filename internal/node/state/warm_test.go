@@ -131,7 +131,7 @@ func TestAFewReadsAtTheStartSpareABacklogAllOfItsOwn(t *testing.T) {
 	c = c.resume(must(Open(configOn(fs, c.people))))
 	defer c.Close()
 	s := c.store.(*diskStore)
-	s.cache.Shrink(0) // as a large ledger's cannot be filled in time
+	s.config.CacheBytes = 1 // so that no run is copied to the row cache, as most of a large ledger is not
 	atStart := fs.missesOf(func() {
 		c.Warm()
 		s.warming.done.Wait()
