@@ -133,6 +133,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The client's side of the write path](decisions/client.md) | A client keeps its backlog to itself, lets new writes pass it, and leaves a stuck node only for one that has answered a read. |
 | [When a client goes back to a node](decisions/going-back.md) | A node that has been away must confirm a read as soon as the node in use, since it names a leader long before it has caught up. |
 | [The drain after a cold start](decisions/cold-start.md) | Three windows and an empty cache held it back, and not the voters' capacity. It takes 1.3 to 1.8 s, and longer on starved machines. |
+| [The drain on a large ledger](decisions/drain-on-a-large-ledger.md) | Every voter waited for random reads. A start now reads the live rows in order, and 70 million entries drain in 1.7 to 2.1 s. |
 | [A refusal in one round trip](decisions/second-opinion.md) | A second node confirms a refusal from its own state, and not through the leader. |
 | [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |
 | [What a write costs its client](decisions/client-cost.md) | The calling goroutine signs and writes to the socket itself, since waking a thread costs as much as a signature. |

@@ -165,6 +165,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [With history on a slow disk, repeats of old writes held up the receipts of new ones](load/load4-receipts-wait-behind-repeats.md)
 - [A starved follower that came back made the leader take gigabytes and lose the lead](load/load4-returning-follower-swamps-leader.md)
 - [A backlog that filled the leader's log kept new writes out](load/backlog-fills-log-before-new-writes.md)
+- [After a power cut on a large ledger, the backlog waited for random reads (partly fixed)](load/drain-waits-for-random-reads.md)
 - [A write waited a round trip for each "not now" on other documents](load/others-wait-for-denials.md)
 - [One member's flood held up all others where near voters had lines of 100 Mbit/s](load/core7-flood-fills-near-lines.md)
 

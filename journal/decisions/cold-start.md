@@ -122,7 +122,7 @@ On the same machines, a ledger of 25 million entries then met four outages. In t
 
 The drain keeps the bound where a majority and the generators have their cores. It does not where the hosts starve a generator, or a voter that the majority needs: such a voter took 100,000 entries a second. So `peak-backlog` stays open.
 A leader that is starved keeps the lead while new writes are in time, however slowly the backlog drains. To judge it by the backlog too is the next step.
-A ledger whose live rows are too many to read in half a second is helped less: at 25 million entries the bound broke in three drains of four. Of the leader's 12 to 15 µs, the store's writes, the rules, the ordered goroutine and compression each take about an eighth.
+A ledger whose live rows are too many to read in half a second is helped less: at 25 million entries the bound broke in three drains of four. [A later change](drain-on-a-large-ledger.md) deals with that. Of the leader's 12 to 15 µs, the store's writes, the rules, the ordered goroutine and compression each take about an eighth.
 
 ## Earlier: larger requests whenever writes are slow
 
