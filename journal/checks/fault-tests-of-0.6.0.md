@@ -228,3 +228,21 @@ A model that wrote none of it read every existing test and script that changed a
 
 It also read these changes for wrong answers and lost data, and found none: second opinions and rivals, the desk's news, the memtable's order, merges, the row cache and its warming, the short cuts of the lists, the queued hashes, packed history, the sync of a volume, picks and the lookout.
 No power cut has tested the sync of a volume.
+
+## The wait for outboxes, and the last fixes
+
+A model that wrote none of it read all that changed under `internal/lab` from 40db8a6f to f651ba9a. It ran no scenario of the fault suite.
+
+| test | verdict |
+|---|---|
+| The simulator's wait for outboxes (2c72bbad) | **As strict within the promise.** The old wait fails seed 9013158 while no majority of the new set is up, so it demanded more than is promised. The new one draws nothing more unless a majority goes, and then still demands that calls end. With a leader that waits for no joiner, the old and the new wait each fail 18 of 120 seeds, by the same properties. None of 200 usual seeds takes the new path. |
+| Its limit of 500 ms | It counts from the end of the faults, so a joiner that died earlier gets that much more. It is about twice the product's window. A leader that asks only whether a joiner had once caught up, and not whether it lives, passed 250 seeds of both tests under the old wait and the new. |
+| `TestARecoveryRevivesNoStolenSeedAndNoClearNumbers` | Stricter. It keeps its three nodes, steps and checks, and its expected failure became a demand. It fails if the check of an absence is taken out, and if an issue may use a revived seed. |
+| `compareStates` in `open_test.go` | As strict for bills. It counts only those among bank3's held rows, where it counted all. A stray row of another kind would now pass that count, but every row must still equal a replay's. |
+| `TestWhatWaitedInARecoveredNetwork…` | As strict. Only the new network of 0.6.0 skips the upgrade, which it does not need. |
+| `story.sh` | It founds the same clear ledger, and only gains steps. The earlier stored ledgers are unchanged. |
+| `TestOffersAndPaper`, `TestARivalFindsNoPlantedText…` | Stricter. They only gain steps and words. |
+| The benchmark's `draw` | The same workload: it makes the same draws in the same order, and formats outside the lock. Waits for the collector under that lock no longer count, so figures from before and after it are not quite comparable. |
+
+**[The argument that the system cannot do better](../bugs/lab/progress-demanded-without-a-majority.md) holds.** The window is as it says, by the code. Taking a signed transition back is unsafe for the reason given.
+The page weighs only two changes, but no other would help. In any protocol there is a last step after which the old set may not commit alone, and the joiners can die unseen just before it.
