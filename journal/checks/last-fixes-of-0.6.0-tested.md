@@ -5,7 +5,7 @@ It found no loss, no leak, and no number with two bills.
 
 ## What it found
 
-Both concern eb6a80c9, and were open when this was written.
+Both concern eb6a80c9. The first is now the known issue `notes-make-a-feed-wait`, and the manual warns of the second.
 
 **A rival can hold up a member's feed.** It hands a bank a sealed bill with no grant, and adds 70 notes. The bank's feed then [fills its whole book](../bugs/trade/a-buried-grant-was-not-found.md) before it gives the page. These are the times of a feed of two or three events, on four busy cores:
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -98,4 +99,43 @@ func TestAFeedOfAllWritesOpensAnOwnBillThatAStrangerNamesFirst(t *testing.T) {
 	d.script("bank1 0 bill pledge shipper1/B")
 	must(0, os.RemoveAll(filepath.Join(d.Profile("bank1"), "book")))
 	d.script(fmt.Sprintf("bank1 0 feed --all --from %d => pledge bill shipper1/B", from))
+}
+
+// On a large ledger the filling takes tens of seconds, and the page waits for it.
+func TestARivalsNotesMakeNoFeedFillTheBook(t *testing.T) {
+	d := newSealedDesk(t, "shipper1")
+	d.script("shipper1 0 bill issue --file a --number B --holder bank1 --blank --even-if-unreadable")
+	d.seal("bank2")
+	id, from := d.sealedID("shipper1", "bill", "shipper1/B"), d.nextPosition()
+	d.script("bank1 0 bill transfer " + id + " --to bank2 --even-if-unreadable")
+	feedFillsBook := func() bool {
+		d.script(fmt.Sprintf("bank2 0 feed --from %d => cannot read", from))
+		return d.holds(filepath.Join(d.Profile("bank2"), "book"), "bank2;") // its basis
+	}
+	d.equal("a short history has filled the book", feedFillsBook(), false)
+	d.bury(id, 70)
+	known.Bug(t, "notes-make-a-feed-wait", func() error {
+		if feedFillsBook() {
+			return known.Symptom("a feed of one event has filled the book")
+		}
+		return nil
+	})
+}
+
+func TestAGranteeThatIsNoPartyReadsABillHoweverDeepTheGrantLies(t *testing.T) {
+	d := newSealedDesk(t, "shipper1", "bank1", "bank2")
+	d.script(`
+		shipper1 0 bill issue --file a --number B --holder bank1:acme --blank
+		bank1    0 bill grant shipper1/B --to bank2`)
+	id := d.sealedID("bank1", "bill", "shipper1/B")
+	d.bury(id, 1010)
+	known.Bug(t, "buried-grant-to-no-party", func() error {
+		if out := d.shell("bank2", "tidewater bill show "+id, 0); strings.Contains(out, "cannot read") {
+			return known.Symptom("the grantee sees %s", out)
+		}
+		return nil
+	})
+	d.script(`
+		bank1 0 bill grant shipper1/B --to bank2 --ref again
+		bank2 0 bill show ` + id + ` => bank1:acme`)
 }

@@ -24,10 +24,11 @@ A feed searches again for any event that concerns the member and is newer than t
 | a write or read whose key is in memory, in the book or in the latest events | nothing new |
 | a list of another member's documents, or strangers' events in a feed | nothing new, since those search no history |
 | the book's filling, the lookout and a skim | They never dig, so the filling cannot wait for itself. |
+| a feed or list with a bill that a rival has handed over with no grant, and buried in notes | one catching up, which took [29 s from an empty book](../../checks/last-fixes-of-0.6.0-tested.md) on two million bills (`notes-make-a-feed-wait`, open) |
 | a read of one stranger's bill with a long history | one catching up, as for an unknown number; memory keeps the miss |
 
-To search the whole history would need no book, but any insurer could then slow a bank's lists without bound. To search only the events that change the version would miss a grant by a note.
+To search the whole history would need no book, but any insurer could then slow a bank's lists without bound. With the book a rival can still choose when it is filled, but that is paid once if the book can be stored. To search only the events that change the version would miss a grant by a note.
 
-A member that is no party has its grant in no feed. It must still look the document up before 1,000 more events, or ask for another grant. The manual now says so.
+A member that is no party has its grant in no feed. It must still look the document up before 1,000 more events, or ask for another grant. That stays open as `buried-grant-to-no-party`.
 
-The three tests in `internal/lab/scenario/sealed_buried_test.go` failed before.
+The first three tests in `internal/lab/scenario/sealed_buried_test.go` failed before.
