@@ -104,6 +104,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The new store behind the state](decisions/store-behind-the-state.md) | A plain cache shares one budget with the store's filters, and the migration from Pebble is an import that is checked by the digest. |
 | [A join at the speed of the link](decisions/join-at-link-speed.md) | History travels as packs store it and is written once, and sources speed up while their packets meet no queue. |
 | [What grows with age](decisions/growth.md) | The costs that grew with ten years' packs and tables, and what bounds each of them now. |
+| [A start with ten years of files](decisions/a-start-with-ten-years-of-files.md) | Why the state and the ledger open side by side, and what a start still spends its second on. |
+| [An audit that keeps its rate](decisions/an-audit-that-keeps-its-rate.md) | Merges on several cores, a base that is rewritten less often, and what a small memory still costs. |
 | [The slowest requests on a large ledger](decisions/large-ledger.md) | The row cache grows without stalling writes, and a restart puts off its background work. What concerns Pebble went with it. |
 
 ## Disks

@@ -90,7 +90,7 @@ That is 9 µs an entry, so nine cores could just reach a million a second. The s
 We had guessed that the merges' pace piles up runs, and took the pace away for this audit. That did not prevent the stalls, and we never timed it alone, so it has not been kept.
 Since then [a rush rewrites the base half as often](../decisions/less-for-each-write.md), and we audited again with `3481080e`, on ten cores, until our time ran out at 772 million.
 Its hundreds of millions went at 781, 785, 791, 817, 826, 797, 786 and 758 thousand a second, with no stall. The first audit had stalled eleven times by then, for 6 to 12 s.
-Tests shared two of the cores for the first 200 million, which flatters the ratio. That merge still has one core, so we expect the stalls to return on a larger ledger.
+Tests shared two of the cores for the first 200 million, which flatters the ratio. That merge still has one core, so we expect the stalls to return on a larger ledger. [They did, and it has more cores now](../decisions/an-audit-that-keeps-its-rate.md).
 
 ## The feeds' index
 
@@ -117,7 +117,7 @@ A start [synced every file in turn](../bugs/disks/start-syncs-every-file.md).
 | and once the node had noted its packs' fingerprints, as any has after 150 s | 3.8, 2.3, 2.0 |
 | the same until it is ready, with the generator paused | 2.6, 3.3, 2.6, 2.4 |
 
-The goal is 2 s. What is left is the opening of each table and a `stat` of each pack, one store after the other. Real tables would add the time to read up to 1.5 GB of filters and separators.
+The goal is 2 s, which [later changes](../decisions/a-start-with-ten-years-of-files.md) meet. What is left is the opening of each table and a `stat` of each pack, one store after the other. Real tables would add the time to read up to 1.5 GB of filters and separators.
 
 **The manifest does not matter.** It had 1.3 MB, and a flush wrote it in 4 to 12 ms, off the way of a commit.
 

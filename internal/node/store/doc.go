@@ -31,11 +31,13 @@
 // come and gone by then costs none.
 //
 // A merge commits one table at a time, so it needs little free space, and goes on where it was after a restart. It
-// begins slowly, at 16 MiB a second, to leave the disk to the ledger's syncs, and speeds up as more runs arrive. If
-// one of tiers 0 to 2 reaches 32 runs all the same, writes wait for the merge.
+// begins slowly, at 16 MiB a second, to leave the disk to the ledger's syncs, and speeds up as more runs arrive. From
+// 18 runs on, a merge of tiers 0 to 2 splits each step's keys among up to eight cores. If such a tier reaches 32 runs
+// all the same, writes wait for the merge.
 //
 // In a rush, as when a backlog drains, enough rows for a run come in less than about a second. The store then writes
-// fewer and larger runs, of up to 260,000 entries or 64 MB.
+// fewer and larger runs, of up to 260,000 entries or 64 MB. These go straight to tier 1, except in an audit whose base
+// is over 3 GiB. There they pass through tier 0, so that the base is rewritten an eighth as often.
 //
 // # Reads
 //
