@@ -16,7 +16,7 @@ import (
 
 func onFourCores(t *testing.T, fs vfs.FS) Config {
 	if runtime.GOMAXPROCS(0) < 2 {
-		t.Skip("a merge takes no more cores than there are")
+		effort.Lack(t, "two cores")
 	}
 	config := testConfig(fs)
 	config.tuning.mergeCores, config.tuning.tablePages, config.tuning.tableKeys = 4, 1, 12
