@@ -1,7 +1,7 @@
 # The drain on a large ledger
 
 **The backlog waited for random reads of the disk, at every voter.** A start now reads the live rows in order into the system's page cache.
-On 70 million entries the last waiting write fell from 2.4–3.3 s to 1.7–2.1 s. So the bound of 2 s now mostly holds, with little margin. It still breaks under a starved leader, or with millions of live bills.
+On 70 million entries the last waiting write fell from 2.4–3.3 s to 1.7–2.1 s, and on quieter machines from 1.7–2.1 s to 1.5–2.0. So the bound of 2 s now mostly holds, with little margin. It still breaks under a starved leader, or with millions of live bills.
 
 ## The question for separate machines
 
@@ -11,7 +11,7 @@ One machine cannot say, since twelve voters would share one disk and one page ca
 The regions and the load were the soak's: 80, 160 and 180 ms, and 25,000 writes/s on 900,000 live bills. `tidewater generate` made the first 40 million entries. Each outage was a true power cut of 10.0 to 10.4 s, unless marked.
 Builds took turns under one load. Every 0.1 s each machine noted its cores, its disk and the node's metrics. Times count from when the seventh node had opened its stores. No answer was wrong or unknown in any run.
 
-**These machines were more starved than the soak's.** In most drains the hosts took over a core from three to six voters, and 3 to 5 cores from the worst. None was replaced. A difference of 0.3 s between single drains means little.
+**The first machines were more starved than the soak's.** In most drains the hosts took over a core from three to six voters, and 3 to 5 cores from the worst. None was replaced. A difference of 0.3 s between single drains means little.
 
 ## The trace
 
@@ -22,7 +22,7 @@ Three cuts of the old code took 4.21, 5.04 and 3.33 s, with outages of 10.6 to 1
 - A store of over 1 GiB is read past the page cache, so no read helped another.
 - The followers that a majority needed were often slower still. The leader's window then shut, which is why it looked idle.
 
-Our guesses were wrong. The leader reads a batch's rows together, as followers do. Merges wait for 3 s, so they only met a drain that was already late. Relays were dropped because their voters were stuck on their disks.
+Our guesses were wrong. The leader reads a batch's rows together, as followers do. Merges wait for 3 s, so they only met a drain that was already late. The relays that were dropped were starved voters, or fed such voters.
 
 ## The limit
 
@@ -62,7 +62,10 @@ The builds took turns, on the same machines. In brackets is the worst new write.
 | 2 to 5 million entries | 1.64 (0.78), 1.64 (0.90), 1.76 (0.90) | 1.48 (0.71), 1.61 (0.74), 1.64 (0.87) |
 | 70 to 76 million | **3.26** (0.91), **2.43** (0.87), **2.77** (0.80), **2.63** (1.00), **3.23** (1.90) | **2.07** (0.77), 1.92 (1.05), 1.93 (0.74), 1.79 (0.66), 1.71 (0.89) |
 | 41 to 44 million, with updates even over 5.7 million cold bills | **6.47** (1.91), **7.59** (1.72), **5.33** (1.47) | 1.98 (0.99), **3.22** (1.21), **2.40** (1.03) |
+| 43 to 47 million, on a second and quieter set of machines | 1.96 (0.92), 1.69 (0.88), 1.91 (0.86), **2.06** (0.97) | 1.96 (1.31), 1.63 (0.98), 1.46 (0.71), 1.84 (0.77) |
 
+The second set was to show whether the gain holds on other machines. It was only 0.2 s there, since the old code was nearly in time too. In the new 1.96 s the host took 2.6 of the 4 cores of B's generator, and the other regions were done in 1.48.
+That set ran a later build, which also opens its tables sooner. On the first set, that build drained once in 1.98 s, after an outage of 9.4 s.
 In the drain of 3.22 s the host took two of the leader's cores, and a fifth of the look-ups fell outside what had been preloaded.
 A typical new drain has 0.7 s until a leader stands, 0.9 s for it to append the backlog, and 0.2 s for the last commit. [The limits](cold-start.md#the-limit) are 0.36, 0.19 and 0.08 s. The election needs region C whenever two voters of A and B open late.
 
@@ -75,7 +78,7 @@ A typical new drain has 0.7 s until a leader stands, 0.9 s for it to append the 
 
 ## What is left
 
-- **A starved leader.** Twice in about 50 drains, a voter whose host took half of its cores won the election, by its name or the length of its log. It saved 70,000 writes a second, and kept the lead. Those drains took 8.8 and 7.6 s.
+- **A starved leader.** Twice in about 60 drains, a voter whose host took half of its cores won the election, by its name or the length of its log. It saved 70,000 writes a second, and kept the lead. Those drains took 8.8 and 7.6 s.
 - **Live rows beyond `cache_bytes`,** or beyond what the disk reads in a second, still cost a random read each. We did not run a ledger of 100 million entries again.
 - **A slow disk.** All of these read over 1 GB a second in order. On one that is limited to a tenth of that, the preloading shares the disk with the drain for 3 s. That was not measured.
 
