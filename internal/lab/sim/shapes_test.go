@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/lines"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -260,5 +261,92 @@ func TestAVoterWhoseLinksHaveJustBeenSlowIsNotTheOnlyOneToMakeTheTrial(t *testin
 		}
 		s.heavyLoad(promisedWait)
 		s.expect(s.leader() > 1, "no other voter leads after %v", promisedWait)
+	})
+}
+
+func TestRandomShapesOfDelayUnderLoad(t *testing.T) {
+	playSome(t, 10, func(seed uint64, trace io.Writer) Result { return runWithShapesUnderLoad(seed, trace, false) })
+}
+
+// runWithShapesUnderLoad delays the leader's links, and perhaps another voter's, under a load that could fill a link.
+// If misses is set, then in half of the runs the first voter to make a trial gets no ballast through.
+func runWithShapesUnderLoad(seed uint64, trace io.Writer, misses bool) Result {
+	s := newStage(6, rand.New(rand.NewPCG(seed, 5)), trace, func(w *weather) { w.machines = 6 })
+	s.free = true
+	oneWay := oneOf(s.random, 20*ms, 40*ms, 90*ms)
+	place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return oneWay })
+	return s.result(catch(func() {
+		slow := nodes(s.leaderUnderLoad(2500 * ms))
+		s.repeat(40*ms, func() bool {
+			for _, p := range s.leaders() {
+				s.offer(p, s.newRequest(8))
+			}
+			return true
+		})
+		s.runFor(1500 * ms)
+		if s.chance(0.5) {
+			slow |= setOf(s.pick(s.all &^ slow))
+		}
+		if s.chance(0.5) && misses {
+			s.logf("the first trial misses")
+			first := -1
+			s.block(kind(consensus.KindBallast), func(l letter) bool {
+				if first < 0 {
+					first = l.from
+				}
+				return l.from == first
+			})
+		}
+		s.timeCalls(s.all&^slow, s.bendLinksOf(slow))
+	}))
+}
+
+func TestATrialThatMissesLeavesNoSlowLeaderInPlace(t *testing.T) {
+	result := runWithShapesUnderLoad(345, nil, true)
+	if result.Violation != nil && result.Recovery <= promisedWait {
+		t.Fatal(result.Violation)
+	}
+	known.Bug(t, "late-under-creep", func() error { return known.Excess("the wait", result.Recovery, promisedWait, 10*time.Second) })
+}
+
+// Without the leader's neighbour, every trial needs n6, whose links have just been slow and still carry little.
+func TestATrialDoesNotCountOnAVoterWhoseLinksHaveJustBeenSlow(t *testing.T) {
+	storyFromGenesis(t, 6, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 40 * ms })
+		s.elect(1)
+		s.runFor(3 * time.Second)
+		s.free = true
+		s.lengthen(300*ms, nodes(6))
+		s.runFor(2 * time.Second)
+		s.lengthen(-300*ms, nodes(6))
+		s.heavyLoad(1500 * ms)
+		s.block(sentTo(6), kind(consensus.KindBallast))
+		s.block(sentBy(1), func(l letter) bool { l.Trial = 0; return false }) // its own requests come too late
+		for other := 1; other < 6; other++ {
+			s.bend(0, other, func(since time.Duration) time.Duration { return min(since/2, 3*time.Second) })
+		}
+		s.heavyLoad(promisedWait)
+		s.expect(s.leader() > 1, "no other voter leads after %v", promisedWait)
+	})
+}
+
+// n2 comes first in its region, and a new leader has yet to hear four answers of it.
+func TestAVoterThatIsSlowFromTheStartOfATermIsNoRelay(t *testing.T) {
+	storyFromGenesis(t, 6, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 40 * ms })
+		s.elect(1)
+		s.runFor(3 * time.Second)
+		s.load(20 * ms)
+		for other := range (s.all &^ nodes(2, 5)).ids() {
+			s.distance[other][1] += 700 * ms
+		}
+		s.runFor(2 * time.Second)
+		s.kill(1)
+		s.free = true
+		s.until("a new leader", func() bool { return s.leader() != 0 })
+		s.runFor(250 * ms) // a round trip, and the margin
+		relayed := s.record(sentTo(2), func(l letter) bool { return len(l.Onward) > 0 })
+		s.runFor(3 * time.Second)
+		s.expect(s.leader() > 2 && s.leader() != 5 && len(relayed.caught) == 0, "n%d leads, and has given n2 %d messages to pass on", s.leader(), len(relayed.caught))
 	})
 }

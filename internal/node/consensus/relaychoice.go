@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -42,8 +43,11 @@ func (r *replicator) timeAnswer(p *progress, round uint64) {
 	p.echoed = round
 }
 
+// noteAnswer lets the first answer of a term stand for the earlier ones, or a follower that is slow from the start would pass for quick.
 func (p *progress) noteAnswer(took time.Duration) {
-	copy(p.answers[1:], p.answers[:])
+	for i := len(p.answers) - 1; i > 0; i-- {
+		p.answers[i] = cmp.Or(p.answers[i-1], took)
+	}
 	p.answers[0] = took
 }
 
@@ -103,9 +107,10 @@ func (r *replicator) canRelay(p *progress) bool {
 // answers has taken much longer than any of the neighbour's. One late answer may only have met a lost packet.
 // A full pipe delays them alike. Only new messages take another way, so nothing is sent twice.
 func (r *replicator) slowerThanNeighbour(p *progress) bool {
+	quickest := cmp.Or(slices.Min(p.answers[:]), r.clock.since(r.beganAt)) // it may be heard by way of a relay, and owe its first answer still
 	return slices.ContainsFunc(p.region, func(q *progress) bool {
 		sudden := p.link.longerBack() > q.link.longerBack()+r.silence()
-		lasting := q.answers[0] > 0 && slices.Min(p.answers[:]) > slices.Max(q.answers[:])+r.silence()
+		lasting := q.answers[0] > 0 && quickest > slices.Max(q.answers[:])+r.silence()
 		return (sudden || lasting) && q.refusal == NotRefused && r.present(q)
 	})
 }

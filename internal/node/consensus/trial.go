@@ -66,7 +66,8 @@ func (c *Core) spreadBallast() {
 	}
 	// The way to the leader's neighbours is the one that is full.
 	elsewhere := func(name string) bool { return open(name) && !slices.Contains(c.near[f.leader], name) }
-	suffice := quorum(c.log.Roster(), func(name string) bool { return elsewhere(name) && c.peers.prompt(name) })
+	// A link that has been slow carries little for seconds afterwards.
+	suffice := quorum(c.log.Roster(), func(name string) bool { return elsewhere(name) && c.peers.prompt(name) && !c.peers.latelySlow(name) })
 	for name := range c.otherVoters() {
 		if f.trial.sent[name] == 0 && (elsewhere(name) || open(name) && !suffice) {
 			c.sendBallast(name, firstPieces)
