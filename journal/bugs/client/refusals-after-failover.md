@@ -13,3 +13,6 @@ Saved writes took 1.36 to 1.95 s in this case, so in the worst run even one far 
 Six cores cannot show the gain of such a call. In four runs, the worst write was a saved one: 8.8 and 15.4 s at the script's rate, and 3.2 and 3.4 s at 12,000 writes/s.
 
 **Test.** The script `refusals-after-failover` is expected to fail.
+
+**On 16 cores** of a shared host, six runs of 0.6.0 waited 2.32, 1.98 and 2.98 s, and then with [two fixes for slow links](../links/creep-passes-for-a-queue.md#two-more-causes-from-a-trace) 2.17, 3.05 and 2.07 s.
+In all six the worst write was a saved one, so refusals are no longer what breaks the bound. In most it had been told "busy" or "unknown" after the election, and was sent again.

@@ -12,3 +12,5 @@ And a link then overflows a narrow pipe for good: a third of its packets were dr
 So both have the bug. Such runs cannot rule out a small regression.
 
 **Test.** The script `slow-after-policer` is expected to fail.
+
+**It still shows in 0.6.0.** One run on six cores waited 2.17 s. On eight cores of a shared host, three waited 1.87, 2.77 and 2.15 s, and three with [two fixes for slow links](creep-passes-for-a-queue.md#two-more-causes-from-a-trace) 2.02, 4.09 and 2.01 s.

@@ -18,3 +18,5 @@
 **Test.** The script `backlog-beside-wiped-nodes` is that run. CI leaves it out for its length.
 
 [The changes to the drain](../../decisions/cold-start.md) have not closed it: one run on 8 cores, at a load average of 20, gave 2.74 s. Its last write left the client only 1.9 s after the heal, so the client's window for old writes is the next thing to trace.
+
+A later run on six cores, at a load average of 32, gave 2.51 s. The first write was saved 1.3 s after the heal, and the worst again left its client only after 1.8 s.
