@@ -57,3 +57,6 @@ The second trial without the resend has not been played on those 400 seeds, and 
 
 **Other seeds past the bound.** Seed 473 of `TestRandomShapesOfDelay` waits 2.31 s with and without the fixes: a second slow voter wins the election, and its successor's first trial passes in vain.
 Seed 1691 of `TestInRegions` waits 2.10 s only with them. Its story parts from the old one seconds before the faults stop, and then a leader is lost and the next election is slow, as in `faults-in-a-row`.
+
+**What the fixes cost on narrow pipes.** In the simulator, 500 runs on pipes of 1 Mbit/s had the same waits with them as without. `too-narrow-stall` ran by turns on 8 cores of a shared host, and waited 1.06, 1.13 and 1.38 s without them, and 1.47, 5.12 and 1.37 s with them.
+In the round of 5.12 s, all four cases on that host had their worst wait with the fixes, so the host may have been short of processors. That run was not traced. On three busy cores, side by side, the waits were 2.65 and 2.30 s without, and 2.62 and 2.73 s with.
