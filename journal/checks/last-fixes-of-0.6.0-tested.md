@@ -33,8 +33,15 @@ The feed always ended rightly. A book is empty in a new profile, and after a new
 | The issuer's own node | 581 numbers raced with the first seal, each with two files. Clear numbers were then issued again with no book, while the own node was sound, paused, dead, restored or wiped. That included bulk issue, a replacement, and a carrier whose book came from a void era. None got a second bill. |
 | Packing on a quiet ledger | The earlier script now passes. |
 
+## Starts and merges
+
+The preloading, the warming, the two stores that open side by side, and merges on several cores were read for races and losses. None was found. Their packages' tests of starts and merges pass under the race detector.
+
+On 1.5 million bills under load, at 56d776e3, nodes were then killed 52 times within 4 s of a start. Eight kills came after the state had been deleted, twelve hit all four nodes at about the same time, and two starts ran under the race detector.
+All 178,159 receipts were in the export, whose audit passed. The rebuilt node gave the same first 1,000 bills of each member as another, and both had 26 sampled records.
+
 ## Not tried
 
 - An own node that stays behind. The restored and the wiped one were free to catch up, so that case rests on reading the code.
 - Dual control across a recovery, and a cursor from an era that was replaced. The latter had a crash, which 37b96fe6 fixed and this check did not find.
-- The changes to the store and to a node's start that came after cd5211ee, beyond the two repeated runs on small ledgers.
+- A real node that is killed in a merge on several cores, or that has more tables than stay open. Nothing showed that the run above reached either, so they rest on the store's own tests.
