@@ -231,7 +231,7 @@ No power cut has tested the sync of a volume.
 
 ## The wait for outboxes, and the last fixes
 
-A model that wrote none of it read all that changed under `internal/lab` from 40db8a6f to f651ba9a. It ran no scenario of the fault suite.
+A model that wrote none of it read all that changed under `internal/lab` from 40db8a6f to 242cec69. It ran no scenario of the fault suite.
 
 | test | verdict |
 |---|---|
@@ -242,6 +242,7 @@ A model that wrote none of it read all that changed under `internal/lab` from 40
 | `TestWhatWaitedInARecoveredNetwork…` | As strict. Only the new network of 0.6.0 skips the upgrade, which it does not need. |
 | `story.sh` | It founds the same clear ledger, and only gains steps. The earlier stored ledgers are unchanged. |
 | `TestOffersAndPaper`, `TestARivalFindsNoPlantedText…` | Stricter. They only gain steps and words. |
+| `sim/shapes_test.go` | It only gains tests, which were read and not run. Its new expected failure has one seed, and a ceiling of 10 s. |
 | The benchmark's `draw` | The same workload: it makes the same draws in the same order, and formats outside the lock. Waits for the collector under that lock no longer count, so figures from before and after it are not quite comparable. |
 
 **[The argument that the system cannot do better](../bugs/lab/progress-demanded-without-a-majority.md) holds.** The window is as it says, by the code. Taking a signed transition back is unsafe for the reason given.

@@ -44,4 +44,5 @@ All 178,159 receipts were in the export, whose audit passed. The rebuilt node ga
 
 - An own node that stays behind. The restored and the wiped one were free to catch up, so that case rests on reading the code.
 - Dual control across a recovery, and a cursor from an era that was replaced. The latter had a crash, which 37b96fe6 fixed and this check did not find.
-- A real node that is killed in a merge on several cores, or that has more tables than stay open. Nothing showed that the run above reached either, so they rest on the store's own tests.
+- A real node that is killed in a merge on several cores, or that has more tables than stay open. Nothing showed that the run above reached either, and its ledger was too small for the look-up of old packs. Those rest on their packages' tests.
+- The change to relays and trials in b6cd3d93.
