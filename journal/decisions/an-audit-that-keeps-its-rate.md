@@ -3,7 +3,7 @@
 **The problem.** The last fifth of [an audit of a billion entries](../measurements/a-billion-entries.md#the-audit) went at 0.47 of the first one's rate. The goal is 0.8.
 
 **The stalls are gone, but the goal is not surely met.** In a model of 1.5 billion entries the ratio rose from 0.60 to 0.86 in the median, and was 0.74 at worst. With a cache that holds too few rows it is 0.70.
-A whole audit of 600 million real entries, on a crowded machine, gave 0.65 by the clock and about 0.77 by its profile.
+Two whole audits of 600 million real entries, on a crowded machine, gave 0.65 and 0.798 by the clock, and 0.77 and 0.78 by their profiles.
 
 ## The causes
 
@@ -92,4 +92,5 @@ It never fell to one core. The ratio was 0.84 after four fifths, and **0.65 at t
 To tell that noise from growth, we compared the share of the work that is the same for every entry: reading packs, parsing, the rules and the digest. It was 53% of the profile in the first fifth of a second audit, and 40% in the last minute of this one.
 **That gives 0.77.** What grew was the merges, from 11 to 16%, and the store's look-ups, from 4 to 10%.
 
-A second audit began at 729 thousand a second, but then lost half of its cores to tests.
+The second audit also ended as valid, with the same root. Its fifths went at 729, 406, 310, 570 and 582 thousand a second, so **its ratio was 0.798,** and 0.78 by the profile.
+Tests took up to half of its cores in the middle three fifths. It had them to itself in the first and the last, which took 7.4 and 9.4 µs an entry.
