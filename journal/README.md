@@ -309,6 +309,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A bank on a sealed ledger](checks/a-bank-on-a-sealed-ledger.md) | no loss and no write saved twice; a draft that grants to a replaced key, and a holder that cannot read its own bill |
 | [Keepers, sequels and cursors](checks/keepers-sequels-and-cursors-tested.md) | two ways for a reader to miss an undo after an unnamed fork; no loss or halt in joins and recoveries |
 | [The last fixes of 0.6.0](checks/last-fixes-of-0.6.0-tested.md) | no loss, leak or twin; a rival can make a feed wait for the book, and a successor's feed passes what it cannot read |
+| [The scripts of earlier finds, on 0.6.0](checks/old-finds-on-0.6.0.md) | a panic of a feed after a replaced order, since fixed; no loss or wrong answer; each script that was replaced |
 
 ## Measurements
 

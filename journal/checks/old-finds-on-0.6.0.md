@@ -1,0 +1,53 @@
+# The scripts of earlier finds, on 0.6.0
+
+A model that had not written the code played all 209 scripts of earlier finds. Each shows a bug of an earlier release, and ran in a network namespace of its own.
+One found a regression, a panic in the SDK, which is fixed. None showed a lost write or a wrong answer.
+
+| in the end | scripts |
+|---|---|
+| hold as they stand, but for a clear ledger | 190 |
+| hold since the regression was fixed | 1 |
+| hold after they were replaced | 17 |
+| not run | 1 |
+
+The 155 plain scripts ran side by side at 057d8cc4, on four cores that other tests shared for a part of the time, and again at 56d776e3 on seven.
+The 54 that are timed or heavy had two to eight cores each, at 057d8cc4 or f651ba9a. Some of those on two cores still had a plain script beside them, and the disk was shared with other tests throughout.
+
+Ledgers are now founded sealed, so the scripts' libraries, the driver of records and `ops-install-skips-founding` give `--clear`. No script covers a sealed ledger.
+
+## The regression
+
+`ops4-replaced-order-hides-void-writes` showed a panic in both of two runs at 057d8cc4. After an order that replaces another, a feed with a cursor from the replaced one asked an empty base for its certified size (`newestKept`).
+The reader was not told what to undo. The unchanged script holds at f651ba9a and 56d776e3.
+
+## Scripts that were replaced
+
+Each replacement holds, and none changes its script's verdict. They were not run on the releases that had their bugs.
+
+| script | what it did at first, and why | what changed in it |
+|---|---|---|
+| `disk4-dead-bucket-hides-returned-history`, `disk4-dropped-packs-lead-to-and-fro` | Not set up. All voters must drop a pack, and half of them now keep it. | Each bucket has `shared_for_tests`. |
+| `disk4-quiet-members-feed-never-leaves-bucket`, `field4-proxy-404-reuploads-packs` | They need the same. No unchanged run got that far. | The same. |
+| `lead4-slow-bucket-feed-grows-memory` | It needs the same, and was not run unchanged. | The same. Its feed also runs in the background, as in the repository's copy, since one that outlasts the load would leave the heap unmeasured. |
+| `disk4-migrated-files-never-leave-disk` | Not set up. Nodes of 0.3.0 no longer link with this release. | The members accept this release, and not 0.4.0. After each restart only the nodes of the majority's release must be ready, as in the repository's copy. |
+| `ops-old-release-starts-after-upgrade` | Not set up, for that reason. | n2 is upgraded with n1, and the writes use the new command. |
+| `core4-lapsed-offer-taken`, `leads-two-minorities-move-time` | Not set up. `/readyz` of a node with a wrong clock adds the warning `clock-jump` to its `ok`. | They read only its first line. |
+| `ops4-bad-export-tail-gives-no-plan` | Not set up. Signers must name a damaged source. | They give `--give-up` for the export. |
+| `sdk-bulk-rerun-replaces-live-receipt` | Not set up. `--blank` no longer reaches a document with an unknown field. | That document's line says `"blank": true`. |
+| `sdk-bulk-later-takes-number` | It held, but that rule refused the later document in two of three cases, so they tested nothing. | The later line says `"blank": true`, and is now refused for its number. |
+| `sdk4-hung-profile-hangs-gateway-writes` | Not set up. While the profile's disk hangs, a read is now "not now", as the [manual](../../docs/sdk.md) says. | The read before the writes may get `session-unstored`, and `/readyz` 503. Both writes must still be saved. |
+| `gate-proposal-list-bloats-gateway` | Not set up. Its proposals named releases that support version 4, and new ledgers run 6. | They name the version that this release supports. |
+| `disk4-replacement-gives-up-its-bucket` | It showed its bug by mistake. The only line that it matched was "trouble is over" for the join, which a node logs 3 s late. | It waits for that line before the vote. |
+| `audit4-since-stuck-on-change-in-lost-pack` | It held, but is known to go on too early when a short pack comes first. | It waits for the second full pack, as the repository's copy does. |
+| `disk-power-cut-after-lost-history` | Not set up. It needs a state on disk that is older than a pack, and [the state is now saved with each pack](../bugs/storage/ops5-unnoticed-loss-ends-ledger.md). | It no longer demands that, or a kill within 9.5 s. **That is less strict,** so `TestAKillAfterAnAcceptedLossCostsNoRow` and `TestTheStateIsSavedAsSoonAsItsEntriesAreInAPack` stand in for it. |
+
+## Scripts that lacked cores
+
+| script | runs |
+|---|---|
+| `disk4-quiet-members-feed-never-leaves-bucket` | Beside six other scripts its nodes did not start in 30 s. On four cores it saved 84 of the 100 records that it needs. On six it saved 217, and held. |
+| `load4-returning-follower-swamps-leader` | On four cores it found the machine too busy. On eight it held, with a worst wait of 0.07 s. |
+| `rec4-route-cut-strands-own-node`, a known issue | On two cores, and a ledger that was still sealed, a client gave up on its profile's disk. On four it made too few cuts. In a second run there, which was stopped, the start took 46 s, against 4 s on eight. That was not traced. On eight it held over four cuts, with a worst wait of 1.84 s. |
+| `load4-lost-moment-strands-writes` | It needs twelve cores, and this check had eleven. Its driver builds, but it was not run. |
+
+The first round was broken off for want of cores, and the scripts that were running then were played again.
