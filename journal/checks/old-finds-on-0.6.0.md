@@ -3,15 +3,16 @@
 A model that had not written the code played all 209 scripts of earlier finds. Each shows a bug of an earlier release, and ran in a network namespace of its own.
 One found a regression, a panic in the SDK, which is fixed. None showed a lost write or a wrong answer.
 
-| in the end | scripts |
+**On dab14bad all 209 hold, in one run** of 799 s on twelve cores. Each timed or heavy script had two to twelve of them for itself.
+
+| how | scripts |
 |---|---|
-| hold as they stand, but for a clear ledger | 190 |
+| hold as they stand, but for a clear ledger | 191 |
 | hold since the regression was fixed | 1 |
 | hold after they were replaced | 17 |
-| not run | 1 |
 
-The 155 plain scripts ran side by side at 057d8cc4, on four cores that other tests shared for a part of the time, and again at 56d776e3 on seven.
-The 54 that are timed or heavy had two to eight cores each, at 057d8cc4 or f651ba9a. Some of those on two cores still had a plain script beside them, and the disk was shared with other tests throughout.
+Before that, 155 plain scripts ran side by side at 057d8cc4, on four cores that other tests shared for a part of the time, and again at 56d776e3 on seven.
+Of the 54 that are timed or heavy, 53 had two to eight cores each, at 057d8cc4 or f651ba9a. Some of those on two cores still had a plain script beside them, and the disk was shared with other tests throughout.
 
 Ledgers are now founded sealed, so the scripts' libraries, the driver of records and `ops-install-skips-founding` give `--clear`. No script covers a sealed ledger.
 
@@ -47,7 +48,7 @@ Each replacement holds, and none changes its script's verdict. They were not run
 |---|---|
 | `disk4-quiet-members-feed-never-leaves-bucket` | Beside six other scripts its nodes did not start in 30 s. On four cores it saved 84 of the 100 records that it needs. On six it saved 217, and held. |
 | `load4-returning-follower-swamps-leader` | On four cores it found the machine too busy. On eight it held, with a worst wait of 0.07 s. |
-| `rec4-route-cut-strands-own-node`, a known issue | On two cores, and a ledger that was still sealed, a client gave up on its profile's disk. On four it made too few cuts. In a second run there, which was stopped, the start took 46 s, against 4 s on eight. That was not traced. On eight it held over four cuts, with a worst wait of 1.84 s. |
-| `load4-lost-moment-strands-writes` | It needs twelve cores, and this check had eleven. Its driver builds, but it was not run. |
+| `rec4-route-cut-strands-own-node`, a known issue | On two cores, and a ledger that was still sealed, a client gave up on its profile's disk. On four it made too few cuts. In a second run there, which was stopped, the start took 46 s, against 4 s on eight. That was not traced. On eight it held twice, over four cuts each, with a worst wait of 1.84 s. |
+| `load4-lost-moment-strands-writes` | It needs twelve cores, so it ran only on dab14bad. It held narrowly, with a worst wait of 1.93 s and the cores 14% idle. |
 
 The first round was broken off for want of cores, and the scripts that were running then were played again.
