@@ -247,3 +247,13 @@ A model that wrote none of it read all that changed under `internal/lab` from 40
 
 **[The argument that the system cannot do better](../bugs/lab/progress-demanded-without-a-majority.md) holds.** The window is as it says, by the code. Taking a signed transition back is unsafe for the reason given.
 The page weighs only two changes, but no other would help. In any protocol there is a last step after which the old set may not commit alone, and the joiners can die unseen just before it.
+
+## Slow relays, trials, and the cursor of a replaced recovery
+
+A model that wrote neither read b6cd3d93 and 37b96fe6, and found no fault. Neither changes an existing test. It ran their three new stories once, which passed, and no scenario of the fault suite.
+
+| change | verdict |
+|---|---|
+| The choice of relays | It can cost only time. A follower that owes its first answer, or whose first answer was late, is no relay until a quick one comes. If none qualifies, each gets its own copy. An answer that took exactly 0 counts as none, which is as harmless. |
+| Followers' trials | Passing still takes a quorum in the same time. For seconds after a slow link, ballast may also go to the leader's neighbours, over the way that is full. |
+| The cursor | Right. The parser refuses a base with no checkpoint, so a base with a size has one. Without a base only the reader's marks are searched, and they alone say from where to undo. |

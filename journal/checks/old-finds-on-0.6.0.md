@@ -42,6 +42,35 @@ Each replacement holds, and none changes its script's verdict. They were not run
 | `audit4-since-stuck-on-change-in-lost-pack` | It held, but is known to go on too early when a short pack comes first. | It waits for the second full pack, as the repository's copy does. |
 | `disk-power-cut-after-lost-history` | Not set up. It needs a state on disk that is older than a pack, and [the state is now saved with each pack](../bugs/storage/ops5-unnoticed-loss-ends-ledger.md). | It no longer demands that, or a kill within 9.5 s. **That is less strict,** so `TestAKillAfterAnAcceptedLossCostsNoRow` and `TestTheStateIsSavedAsSoonAsItsEntriesAreInAPack` stand in for it. |
 
+## A second reading of the replacements
+
+A model that wrote neither the product nor the scripts read all 17, and planted the bugs of two in 3ef574b5. The other verdicts rest on reading. None needs restoring.
+
+| scripts | verdict |
+|---|---|
+| The five with `shared_for_tests` | As strict. Each still demands that the packs are dropped before its fault. The feed in the background only starts the measuring sooner. No script now plays these cases beside a voter that keeps its packs. |
+| `disk4-migrated-files-never-leave-disk` | As strict for its bug: n1 still gets its bucket and the new release in one restart. Its first two steps demand less readiness, which its verdict never used. |
+| `ops-old-release-starts-after-upgrade` | As strict. 0.3.0 must still exit on both folders, and n1 must then commit with one other voter. |
+| `core4-lapsed-offer-taken`, `leads-two-minorities-move-time` | As strict. Only the wait for the start changed, and it now lets any warning pass. |
+| `ops4-bad-export-tail-gives-no-plan` | As strict. Its bug shows at the plan, before the changed step. |
+| `sdk-bulk-rerun-replaces-live-receipt`, `gate-proposal-list-bloats-gateway` | As strict. The rerun still meets the void bill, and the proposals have the same size and count. |
+| `sdk-bulk-later-takes-number`, `audit4-since-stuck-on-change-in-lost-pack` | Stricter. Each now sets up a case that it could miss. |
+| `sdk4-hung-profile-hangs-gateway-writes` | As strict for writes. With an `os.Stat` planted on their path it shows its bug: neither is answered in 25 s. It no longer demands a read, as the manual has changed. |
+| `disk4-replacement-gives-up-its-bucket` | As strict. It skips only lines from before the vote. |
+| `disk-power-cut-after-lost-history` | It still shows its bug, and so does `TestAKillAfter…`, but only once three safeguards are all out. |
+
+Three things now save the state before that kill. They are [the first fix](../bugs/storage/power-cut-after-lost-history.md) with its timer of 10 s, the save with each pack, and the snapshot that a node stores past a loss (`join/shelve.go`). Each cell is one run.
+
+| taken out | `TestAKillAfter…` | `TestTheStateIsSaved…` | the script |
+|---|---|---|---|
+| the first fix | passes | passes | holds |
+| that, and the save with each pack | passes | fails | holds |
+| that first fix, and the snapshot | passes | not run | holds |
+| all three | fails, and the node mends for ever | not run | shows its bug, with all states at 0 |
+
+So **neither test notices if only the first fix is undone,** since the bug then stays away. The save beyond a hole still matters in a rush, when packs cause no save, and these tests do not play that.
+Two more tries showed nothing. Taking out the leader's snapshot points changed no result, and without pins no node became ready after the vote.
+
 ## Scripts that lacked cores
 
 | script | runs |
