@@ -232,6 +232,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The last check of 0.3.0](checks/check-of-0.3.0.md) | Every run of the check of that release. |
 | [An independent record of 0.4.0](checks/check-of-0.4.0.md) | The promises, and every run in which clients' calls were recorded and judged while nodes failed. |
 | [The last checks of 0.5.0](checks/check-of-0.5.0.md) | Five independent tests, and a run of every earlier script. |
+| [The last check of 0.6.0](checks/check-of-0.6.0.md) | Four records of sealed and clear ledgers under power cuts, and every scenario once. No loss or wrong answer; four scenarios past 2 s. |
 | [A record of version 6](checks/record-of-version-6.md) | Nine runs with upgrades, writes that were given up, wrong clocks and full profiles, judged by a model that did not write the code. |
 | [A second record of 0.4.0](checks/record-after-the-outbox.md) | The same check after the work on speed, with the order of writes, detours and changes of members. |
 | [A third record of 0.4.0](checks/record-with-datagrams.md) | The same check with 12 voters, datagrams, enlistments, offers, approvals and older clients. |
