@@ -320,6 +320,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 |---|---|
 | [Three regions on separate machines](measurements/regions-measured.md) | The setting of the runs between regions, and every run. |
 | [One link over strands](measurements/one-link-over-strands.md) | How long messages waited on a lossy link between two machines, with no UDP. |
+| [The figures of 0.6.0](measurements/release-0.6.0.md) | Every run of the final code on one machine, beside 0.5.0 and the first version, and each goal with what was measured. |
 | [The figures of 0.4.0](measurements/release-0.4.0.md) | The release at the peak and above, a lone write and a failed leader, beside 0.3.0 and the baseline. |
 | [Twelve voters on one machine](measurements/twelve-on-one-machine.md) | Builds on the way to 0.4.0: the peak, the top rate, a lone write and a failed leader, beside 0.3.0. |
 | [Twelve voters on separate machines](measurements/twelve-machines.md) | The top rate and the wait between regions, beside 0.3.0. |

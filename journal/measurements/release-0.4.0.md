@@ -1,6 +1,6 @@
 # The figures of 0.4.0, beside 0.3.0 and the baseline
 
-These are all the runs behind [the manual's section](../../docs/performance.md#twelve-voters-on-one-machine). In every one, no answer was wrong and no write ended as unknown.
+These are all the runs behind the figures that the manual gave for 0.4.0. In every one, no answer was wrong and no write ended as unknown.
 
 ## Method
 
@@ -71,7 +71,7 @@ A lone write's p50 was 0.2 and 0.3 ms longer than 0.3.0's in two pairs, and 0.2 
 
 ## The p99 against the rate
 
-These ran with `--shared --duration 4s`, which is too short to show that a rate holds. [The plot](../../docs/p99.svg) has their medians and ranges.
+These ran with `--shared --duration 4s`, which is too short to show that a rate holds. [The plot](p99-of-0.4.0.svg) has their medians and ranges.
 
 | load | build | host wait, s | saved a second | p50 | p99 | worst | CPU | MiB |
 |---|---|---|---|---|---|---|---|---|
