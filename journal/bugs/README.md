@@ -93,6 +93,7 @@ Elections, replication, changes of the voters and ledger time.
 - [Writes are late after a leader that has lied falls silent](consensus/slow-after-a-liar.md)
 - [A leader whose links turn fairly slow leads on for 3 s](consensus/slow-leader-leads-on.md)
 - [After a leader died in a flood, its heirs resigned in turn and nothing committed](consensus/core7-leaders-resign-in-turn.md)
+- [An ousted leader stayed out of an election that only it could win](consensus/ousted-leader-was-needed.md)
 
 ## Links
 

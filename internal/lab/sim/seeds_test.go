@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,6 +44,16 @@ func TestHardSeedsInRegions(t *testing.T) {
 		if t.Logf("seed %d: first write after %v", seed, result.Recovery); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
+	}
+}
+
+// In this seed n1 gives up the lead for its narrow line, and n3 dies 30 ms later. The log of n2 is too short for n1's vote.
+func TestAnOustedLeaderStandsIfNoOtherVoterCanWin(t *testing.T) {
+	var story strings.Builder
+	if violation := Run(10008672, &story).Violation; violation != nil {
+		t.Fatal(violation)
+	} else if !strings.Contains(story.String(), "n1: no longer leading: its links are too narrow") {
+		t.Error("the seed no longer ousts its leader")
 	}
 }
 

@@ -13,6 +13,7 @@ type electing struct {
 	lastLeader string
 	standAt    time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
+	oustedTill time.Duration // equals standAt while it abstains because its line is narrow
 	rivals     []*rival
 	stopping   bool          // the node is about to stop, and stands no more
 	askedAt    time.Duration // when it last asked for pre-votes
@@ -228,6 +229,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		c.onHigherTerm(from, m)
 	}
 	if !loyal && m.Term == c.term {
+		c.endAbstention(asker)
 		if c.meetRival(asker); granted && !m.Invited && (!c.backs() || c.outranksBacked(asker)) {
 			e.backed, e.backedAt = from, c.clock.now
 		}

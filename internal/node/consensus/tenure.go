@@ -68,7 +68,21 @@ func (c *Core) resignFor(r *placement.Resignation) {
 		c.send(name, &Message{Kind: KindResign, Traits: Said | Beside})
 	}
 	c.blame(r.Blame)
-	c.resign(r.Abstain)
+	if c.resign(r.Abstain); r.Blame == placement.ItsLine {
+		c.election.oustedTill = c.election.standAt
+	}
+}
+
+// endAbstention lets an ousted leader stand if a campaign needs its vote, and has too short a log to get that. A narrow line is better than no leader.
+func (c *Core) endAbstention(asker campaign) {
+	if e := &c.election; e.standAt != e.oustedTill || asker.compareLog(c.ownCampaign()) >= 0 {
+		return
+	}
+	others := func(name string) bool { return name != c.name && c.peers.inTouch(name) }
+	withIt := func(name string) bool { return name == c.name || others(name) }
+	if roster := c.log.Roster(); quorum(roster, withIt) && !quorum(roster, others) {
+		c.standInTurn("")
+	}
 }
 
 // resign gives up the lead, and stays out of the next election for the given time.
