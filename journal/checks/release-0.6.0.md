@@ -53,3 +53,10 @@ No network of 0.6.0 that was killed under load is stored yet. It must accept the
 | A number key can change without a vote. | the same |
 | A guard's row has a shorter hash. | `TestTheRowsOfGuardsAndClocksAreFrozen` |
 | Sealing derives its keys under another label. | `TestWhatWaitedInARecoveredNetworkIsFinishedUnderTheNewestRules` |
+
+## Again on the frozen code
+
+On dab14bad the whole upgrade held again, in 404 s on two cores. The worst wait was 0.39 s, 2,351 receipts were found in the export, 354,728 writes passed the audit, and the data of all five releases opened whole.
+
+The README's two commands ran from a fresh clone of that commit, on two cores and with an empty build cache. The demo took 3.5 minutes, nearly all of it to compile, and `go test ./...` passed in 10.8 minutes.
+The binary from `go install` then ran the README's second block outside the checkout, which had been moved away.
