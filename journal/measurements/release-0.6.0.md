@@ -166,3 +166,31 @@ So these runs do not compare the builds. They show that the peak needs processor
 | | new | 999.7 | 15,628 | 2,177.02 | 7,204.86 | 7,389.18 | 7,459.26 | 0 | 546.8 | 93.5 | 438 |
 | | first | 638.4 | 21,120 | 1,136.63 | 2,455.55 | 2,562.04 | 2,603.27 | 0 | 582.4 | 79.7 | 812 |
 | | new | 261.1 | 24,969 | 6.72 | 369.40 | 416.25 | 424.88 | 0 | 342.8 | 84.1 | 413 |
+
+### Once more
+
+We repeated the series once, on another machine. Its host was still short of processors in the first version's first turn, and in all three of the new build's.
+
+| load | build | host wait, s | saved a second | p50 | p99 | p99.9 | worst | unknown | CPU | generator's CPU | MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `alone`, 20 s | first | 492.3 | 18,107 | 6,270.97 | 10,067.96 | 10,256.38 | 10,364.77 | 1,874 | 759.3 | 95.8 | 1,144 |
+| | new | 161.8 | 24,991 | 24.60 | 76.41 | 109.18 | 180.66 | 0 | 481.6 | 78.3 | 507 |
+| | first | 4.5 | 24,990 | 9.66 | 24.84 | 39.16 | 53.09 | 0 | 639.6 | 116.5 | 1,112 |
+| | new | 74.3 | 24,992 | 7.82 | 18.55 | 27.90 | 42.11 | 0 | 452.0 | 87.5 | 492 |
+| | first | 10.2 | 24,989 | 10.40 | 28.41 | 49.31 | 63.26 | 0 | 642.7 | 115.8 | 1,040 |
+| | new | 61.1 | 24,990 | 7.18 | 14.44 | 23.50 | 37.85 | 0 | 443.8 | 88.2 | 481 |
+| `KILL`, 6 s | first | 492.3 | 24,952 | 174.84 | 1,451.00 | 1,569.79 | 1,588.15 | 0 | 584.1 | 91.1 | 679 |
+| | new | 161.8 | 24,975 | 6.55 | 14.79 | 28.39 | 38.57 | 0 | 386.7 | 91.7 | 419 |
+| | first | 4.5 | 24,971 | 10.27 | 52.35 | 85.11 | 101.62 | 0 | 580.0 | 114.4 | 662 |
+| | new | 74.3 | 24,972 | 8.05 | 21.50 | 42.78 | 55.79 | 0 | 393.7 | 87.1 | 404 |
+| | first | 10.2 | 24,971 | 10.40 | 82.36 | 129.66 | 152.57 | 0 | 578.1 | 117.3 | 671 |
+| | new | 61.1 | 24,976 | 9.81 | 26.99 | 38.81 | 49.01 | 0 | 407.1 | 86.8 | 417 |
+| `STOP`, 6 s | first | 492.3 | 24,974 | 10.46 | 646.65 | 680.44 | 752.70 | 0 | 552.3 | 110.7 | 717 |
+| | new | 161.8 | 24,975 | 6.97 | 377.59 | 423.93 | 461.88 | 0 | 347.2 | 83.8 | 415 |
+| | first | 4.5 | 24,976 | 11.18 | 592.89 | 614.39 | 678.80 | 0 | 550.9 | 112.3 | 693 |
+| | new | 74.3 | 24,968 | 7.01 | 379.64 | 414.20 | 441.34 | 0 | 345.1 | 85.0 | 413 |
+| | first | 10.2 | 24,975 | 11.52 | 608.76 | 666.62 | 692.59 | 0 | 561.3 | 113.7 | 710 |
+| | new | 61.1 | 24,973 | 7.21 | 382.71 | 452.86 | 468.43 | 0 | 354.6 | 86.1 | 414 |
+
+The new build has the shorter p99 and worst wait in every pair. By the medians, its p99 with no fault is 18.6 against 28.4, and its CPU 452 against 643. Its worst wait is 49 against 153 after `KILL`, and 462 against 693 after `STOP`.
+The manual's figures for these loads come from the series beside 0.5.0, which ran first and had the quietest host.
