@@ -307,6 +307,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A record of sealed and clear ledgers, with power cuts of real volumes](checks/record-of-sealed-ledgers.md) | no loss, wrong answer or leak; five calls past 2 s through outages in a row |
 | [The soak of 0.6.0 on separate machines](checks/soak-of-0.6.0.md) | no wrong answer in 46 million writes; late writes after six of seven power cuts, and after no other fault |
 | [The last soak of 0.6.0, and its rates](checks/last-soak-of-0.6.0.md) | no wrong answer; late writes after one of seven power cuts; sealed calls fall behind at the peak; no top rate holds every time |
+| [The targets of 0.6.0](checks/targets-of-0.6.0.md) | each target of the release, with what was measured |
 | [The upgrade to 0.6.0, checked from outside](checks/release-0.6.0.md) | no loss or wrong answer; a missing step before sealing; what five releases stored; how version 6 is pinned |
 | [A bank on a sealed ledger](checks/a-bank-on-a-sealed-ledger.md) | no loss and no write saved twice; a draft that grants to a replaced key, and a holder that cannot read its own bill |
 | [Keepers, sequels and cursors](checks/keepers-sequels-and-cursors-tested.md) | two ways for a reader to miss an undo after an unnamed fork; no loss or halt in joins and recoveries |

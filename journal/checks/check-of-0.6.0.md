@@ -130,3 +130,7 @@ These ran at 71267f7c, on one to four cores that other tests shared, at loads of
 ## Not tried
 
 The record had no peak load, distance, wrong clock, lying node or power cut at a client, and no offer or dual control on a sealed ledger. No real drive lost power, and no sector was torn. The suite's ledgers are clear.
+
+## Again after the last fix
+
+The same driver and checker ran once more on 63985196, unattended, with 83 power cuts on a clear ledger and 79 on a sealed one. Every check held in both. The worst waits were 1.14 and 0.88 s, at loads of 37 and 27.

@@ -79,3 +79,5 @@ On ec3ed5f7, with a cold cache, 32 of the 34 jobs passed, in 1,665 s. One new te
 
 Of 100,000 new seeds from 9,000,000 on 13455f84, in the same mix, one failed: `TestWithStrays` with 9013158, which fails on a2e02b23 too. Five of seven nodes die for good, and 153 ms later the leader begins a transition to a set that needs them, so writes stop.
 The promise asks for a majority of both sets then, and `demandProgress` excuses just that. `demandOrder` waits a second time without that excuse. [That wait has since been replaced.](../bugs/lab/progress-demanded-without-a-majority.md)
+
+On 63985196 all 34 jobs passed, in 1,505 s and 19,100 s of CPU, with a partly warm cache. The timed stages took 590 s and kept under a third of the cores busy. `lint` and `verifier` began last, and ended last.
