@@ -134,3 +134,6 @@ The record had no peak load, distance, wrong clock, lying node or power cut at a
 ## Again after the last fix
 
 The same driver and checker ran once more on 63985196, unattended, with 83 power cuts on a clear ledger and 79 on a sealed one. Every check held in both. The worst waits were 1.14 and 0.88 s, at loads of 37 and 27.
+
+Every scenario was played again on that commit too, with the same seed, at loads of 36 to 77. Of the 54, 51 held. Three broke only the bound of 2 s: `outage` with 3.74 s, `bad-buckets` with 4.47 and `policed` with 2.14. We did not trace these runs.
+Of [the scripts of earlier finds](old-finds-on-0.6.0.md), 208 held there. In `core-congested-without-waypoints` the nodes did not become whole in time, on four cores of the busy machine, so it could not set its case up. One more run on the idle machine did not hold either.

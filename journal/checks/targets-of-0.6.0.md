@@ -47,8 +47,8 @@ Figures marked * are of an earlier build of this release, and were not taken aga
 | | measured | |
 |---|---|---|
 | no known loss, and no wrong answer under version 6 | None is open. Three wrong answers stay until a ledger has voted in version 6. | met |
-| a record under faults keeps every promise | [No loss, wrong answer or leak](check-of-0.6.0.md); four of 54 scenarios had late writes. | met, but for the 2 s |
-| the scripts of earlier finds | [All 209 hold](old-finds-on-0.6.0.md), 17 of them in a new form. | met |
+| a record under faults keeps every promise | [No loss, wrong answer or leak](check-of-0.6.0.md); four of 54 scenarios had late writes, and three after the last fix. | met, but for the 2 s |
+| the scripts of earlier finds | [All 209 hold](old-finds-on-0.6.0.md), 17 of them in a new form. After the last fix [one could not be set up](check-of-0.6.0.md#again-after-the-last-fix) in the whole run. | met |
 | 100,000 new seeds of the simulator | From 10,000,000: 35,000 plain, 26,000 with a recovery, 25,000 with wrong clocks and 14,000 with strays. [One failed](../bugs/consensus/ousted-leader-was-needed.md) on dab14bad. After its fix the same 100,000 all passed. Other kinds of run have [four late seeds](../bugs/links/creep-passes-for-a-queue.md), of 2.0 to 2.3 s, and eight of the strays showed `fences-under-version-5`. | met |
 | an upgrade of 0.5.0, and the data of five releases | [All held.](release-0.6.0.md) | met |
 | the manual has under 60,000 words | just under, with the README | met |
