@@ -137,3 +137,4 @@ The same driver and checker ran once more on 63985196, unattended, with 83 power
 
 Every scenario was played again on that commit too, with the same seed, at loads of 36 to 77. Of the 54, 51 held. Three broke only the bound of 2 s: `outage` with 3.74 s, `bad-buckets` with 4.47 and `policed` with 2.14. We did not trace these runs.
 Of [the scripts of earlier finds](old-finds-on-0.6.0.md), 208 held there. In `core-congested-without-waypoints` the nodes did not become whole in time, on four cores of the busy machine, so it could not set its case up. One more run on the idle machine did not hold either.
+Nor did one on dab14bad, where it had held before, so the last fix is not the cause. The script removes every node's packs, fills one node from an export, and allows 60 s for all to be ready. **That failed in three runs of four, and we have not traced it.**
